@@ -8,5 +8,5 @@
   The replay lists both omissions, and compares the site's own penalties with its proven entry.
 - **Not chosen:** verifying a redacted report against the summary. Whatever allows that also allows the guess.
 - **What sites still learn:** that some site has a standing, a penalty or a refused attempt, because the report is redacted. In format version 2, the record shows all penalties.
-- **Test:** the last four of `tests/administration/test_open_reports.py`.
+- **Test:** `test_guess_of_a_standing_cannot_be_tested_against_the_signed_summary` and the three after it, in `tests/administration/test_open_reports.py`.
 - **Cost:** only administrators and auditors can tell a forged refusal of another site in a redacted report from the signed one.

@@ -105,3 +105,20 @@ def test_replay_lists_the_deltas_of_an_open_round_that_the_nodes_failed_to_evalu
     monkeypatch.setattr("coframe.replay.site_replay.fetch_open_report", fetch_extended_report)
     unchecked = run_replay(pool.sites["a"].store.directory, "--first-round=2")["unchecked"]
     assert "1 deltas of round 2, which the nodes failed to evaluate" in unchecked
+
+
+def test_site_replays_the_round_after_an_open_round_with_a_deleted_delta(tmp_path, fixed_secrets, monkeypatch):
+    monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
+    with start_pool(tmp_path, create_definition(20, 2, format_version=4)) as pool:
+        for name in ("a", "b", "c"):
+            pool.add_site(name)
+            pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
+        pool.run_command("configure", *OPEN_GATES, "--set=delta_access=open")
+        payload = pool.run_round().submissions[1].commitment.message.payload
+        pool.run_round()
+        (path,) = (tmp_path / "pool").rglob(f"submission/1/{payload.digest}*")
+        path.unlink()
+        for thread_count in (1, 2):
+            unchecked = run_replay(pool.sites["a"].store.directory, f"--threads={thread_count}")["unchecked"]
+            assert "the open deltas of 1 rounds, which the pool has deleted" in unchecked
+            assert "the verdicts on 2 deltas of other sites" in str(unchecked)

@@ -15,7 +15,9 @@ from coframe.concurrency.tasks import TaskCache
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
+from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.sources import BlobSource
 from coframe.replay.worker import ReplayWorker, read_submission
 
@@ -144,14 +146,20 @@ class Recomputer:
         window_size = max(1, min(MAX_WINDOW_SIZE, download_count // len(self._workers)))
         queue = iter(list(submissions))  # A list's iterator is thread-safe.
         workers = self._workers[: len(submissions)]
-        shares = await asyncio.gather(
-            *(
-                self.run_in_thread(
-                    partial(worker.evaluate_submissions, context, blobs, queue, window_size, len(workers))
-                )
-                for worker in workers
-            )
-        )
+        missing_errors = []
+
+        def evaluate_share(worker: ReplayWorker) -> tuple[dict[str, Verdict], bytes]:
+            try:
+                return worker.evaluate_submissions(context, blobs, queue, window_size, len(workers))
+            except IntegrityError as error:
+                if not is_blob_missing(error):
+                    raise
+                missing_errors.append(error)  # A site continues with the next round, so all workers must be idle.
+                return {}, b""
+
+        shares = await asyncio.gather(*(self.run_in_thread(partial(evaluate_share, worker)) for worker in workers))
+        if missing_errors:
+            raise missing_errors[0]
         verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}
         return Evaluations(verdicts, [export for _, export in shares])
 

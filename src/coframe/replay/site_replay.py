@@ -47,7 +47,7 @@ class SiteReplay:
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
         self._previous: ReportExtract | None = None
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
-        self._redacted_count = 0
+        self._redacted_count = self._deleted_round_count = 0
 
     async def replay_history(
         self, recomputer: Recomputer, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None
@@ -119,6 +119,8 @@ class SiteReplay:
             unchecked.append(f"{subject}; only administrators and auditors read the data for that")
         if self._deleted_count:
             unchecked.append(f"the verdicts on {self._deleted_count} of the site's deltas, which the pool has deleted")
+        if self._deleted_round_count:
+            unchecked.append(f"the open deltas of {self._deleted_round_count} rounds, which the pool has deleted")
         if self._redacted_count:
             unchecked.append(
                 f"that the pool signed the other sites' verdicts and penalties in {self._redacted_count} redacted "
@@ -144,16 +146,7 @@ class SiteReplay:
             self._omissions.append(f"the verdicts of round {result.round_number}, which an administrator aborted")
             return extract
         await check_base_weights(recomputer, history, record, config)
-        if config.has_open_deltas:
-            report, is_redacted = await fetch_open_report(self._client, recomputer, history, result, extract)
-            self._redacted_count += is_redacted
-            if failed_count := sum(not is_recomputable(submission) for submission in report.submissions):
-                self._omissions.append(
-                    f"{failed_count} deltas of round {result.round_number}, which the nodes failed to evaluate"
-                )
-            start_useful_workers(len(history.results), recomputer, report)
-            await recompute_open_round(recomputer, report)
-        else:
+        if not (config.has_open_deltas and await self._recompute_all_verdicts(recomputer, history, result, extract)):
             self._unread_count += submission_count - (entry is not None)
             if entry is not None and not is_recomputable(entry.submission):
                 self._omissions.append(
@@ -165,6 +158,24 @@ class SiteReplay:
             revision = history.revisions[result.head_revision].message
             await recompute_header(recomputer, record, extract.accepted_hashes, revision)
         return extract
+
+    async def _recompute_all_verdicts(
+        self, recomputer: Recomputer, history: PoolHistory, result: RoundResult, extract: ReportExtract
+    ) -> bool:
+        """Recompute a round with open deltas. Return False if the pool has deleted one of its blobs."""
+        report, is_redacted = await fetch_open_report(self._client, recomputer, history, result, extract)
+        start_useful_workers(len(history.results), recomputer, report)
+        try:
+            await recompute_open_round(recomputer, report)
+        except IntegrityError as error:
+            if not is_blob_missing(error):
+                raise
+            self._deleted_round_count += 1
+            return False
+        self._redacted_count += is_redacted
+        if count := sum(not is_recomputable(submission) for submission in report.submissions):
+            self._omissions.append(f"{count} deltas of round {result.round_number}, which the nodes failed to evaluate")
+        return True
 
     def _check_counts(self, result: RoundResult, extract: ReportExtract) -> int:
         """Return the number of saved deltas. A version 1 result does not state it, so the accepted ones count."""

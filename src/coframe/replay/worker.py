@@ -64,6 +64,11 @@ class _Evaluation(Message, frozen=True):
     error: str = ""
     reason: Reason | None = None  # UNAVAILABLE or NOT_FOUND, if the error is either.
 
+    def require_verdict(self) -> Verdict:
+        if self.verdict is None:
+            raise IntegrityError(self.error) from (RefusalError(self.reason, self.error) if self.reason else None)
+        return self.verdict
+
 
 _REQUEST_TYPE: Any = _StartRound | _Evaluate | _ExportSum
 
@@ -104,8 +109,9 @@ class ReplayWorker:
 
         ``blobs`` holds the round's configuration, assets and base weights. The child reads up to ``window_size``
         submissions at a time, so that its downloads overlap its evaluations.
+        An error for a missing blob is raised after all replies are read, so the worker can evaluate another round.
         """
-        verdicts: dict[str, Verdict] = {}
+        replies: list[_Evaluation] = []
         try:
             start = _StartRound(context.record, context.secret, tuple(blobs), worker_count)
             _write_frames(self._requests, [encode_message(start), *blobs.values()])
@@ -113,23 +119,26 @@ class ReplayWorker:
             for sent_count, submission in enumerate(queue, 1):
                 _write_frames(self._requests, [encode_message(_Evaluate(submission))])
                 if sent_count >= window_size:
-                    verdicts |= self._read_verdict()
-            while len(verdicts) < sent_count:
-                verdicts |= self._read_verdict()
+                    replies.append(self._read_evaluation())
+                    if replies[-1].verdict is None:
+                        break
+            while len(replies) < sent_count:
+                replies.append(self._read_evaluation())
             _write_frames(self._requests, [encode_message(_ExportSum())])
-            return verdicts, _read_frame(self._replies)
+            export = _read_frame(self._replies)
         except (BrokenPipeError, EOFError) as error:
             exit_code = self._process.wait()
             message = f"a replay process exited with code {exit_code}; if memory ran out, use fewer --threads"
             raise CoframeError(message) from error
+        return {reply.participant: reply.require_verdict() for reply in replies}, export
 
-    def _read_verdict(self) -> dict[str, Verdict]:
+    def _read_evaluation(self) -> _Evaluation:
         reply = decode_message(_read_frame(self._replies), _Evaluation)
         if reply.reason == Reason.UNAVAILABLE:
             raise UnavailableError(reply.error)
-        if reply.verdict is None:
-            raise IntegrityError(reply.error) from (RefusalError(reply.reason, reply.error) if reply.reason else None)
-        return {reply.participant: reply.verdict}
+        if reply.reason != Reason.NOT_FOUND:
+            reply.require_verdict()
+        return reply
 
     def kill(self) -> None:
         """Make a call that is blocked in another thread fail."""
