@@ -25,4 +25,4 @@ Two tests in the first file count the sum transfers of one attempt, which are no
 
 **Cost.** The nodes exchange twice the bytes of the partial sums, encode three stripes and not two, and compute the references a third time. One evaluation or encoding can use only half of a node's cores.
 `close_round.py burst --sites 8` ran alternately, with the whole pool on three cores of a shared machine. A round took 4.10, 4.11 and 4.30 s before, and 5.10 and 3.69 s after; its publication 1.40, 1.38 and 1.51 s before, and 2.44 and 0.94 s after.
-Large pools and slow links were not timed.
+With `full` on 5 nodes that shared five cores, two links fell from 400 to 8 Mbit/s during the exchange. The publication took 5.0 and 6.9 s before, and 11.4, 12.2 and 14.7 s after, of a budget of 15 s. Large pools were not timed.
