@@ -6,7 +6,7 @@
 
 **Cause.** The newest round's configuration was in neither the backup nor a checkpoint of 0.3.0. `PoolCache.get_current_config` needed it, and so did the node's `_is_public_pool_blob` for every blob of no round.
 
-**Fix.** The site falls back to the next round's configuration. **Open:** the node's access check still needs the lost one.
+**Fix.** The site falls back to the next round's configuration. Without the lost one, the node decides by the blob's content.
 
 **Test.** `tests/site/test_inspection.py::test_next_configuration_replaces_one_that_a_restore_has_lost`, `tests/node/test_lost_round_config.py`
 

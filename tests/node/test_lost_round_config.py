@@ -2,14 +2,11 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from coframe.node.api.blob_access import _is_public_pool_blob
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason, RefusalError
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the access check reads the lost configuration")
 async def test_public_blob_is_readable_without_the_newest_configuration():
     config, roster = (describe_blob(BlobKind.RECORD, 0, content) for content in (b"config", b"roster"))
     weights = describe_blob(BlobKind.REVISION, 0, b"genesis")

@@ -77,8 +77,12 @@ async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:
         return True
     state = context.view.state
     config_blob = state.head.config if state.record is None else state.record.config
-    if blob in (config_blob, (await context.records.get_config(config_blob)).assets):
-        return True
+    try:
+        if blob in (config_blob, (await context.records.get_config(config_blob)).assets):
+            return True
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:  # A restore can lose the newest round's configuration.
+            raise
     if await _is_legacy_roster(context, state, blob):
         return True
     if blob == (await context.ledger.get_revision(0)).weights or await _has_public_content(context, blob):
