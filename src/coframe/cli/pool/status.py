@@ -8,6 +8,7 @@ from rich.filesize import decimal
 
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
+from coframe.protocol.errors import Reason
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import format_names
 from coframe.storage.clock import format_time
@@ -32,7 +33,10 @@ def show_status(credentials: Path, as_json: bool) -> None:
             click.echo(f"It closes by {format_time(live.closes_at_s)}.")
     if live is not None and live.next_opening_at_s:
         click.echo(f"The next round opens at {format_time(live.next_opening_at_s)}.")
-    if (ended := status.last_ended_round) is not None:
+    if (ended := status.last_ended_round) is not None and ended.skip_reason == Reason.ROUND_LOST:
+        outcome = "has no known revision" if ended.revision is None else f"published revision {ended.revision}"
+        click.echo(f"Round {ended.round} {outcome}. Its report is lost: {ended.skip_message}.")
+    elif ended is not None:
         outcome = f"was skipped ({ended.skip_message})" if ended.skip_reason else f"published revision {ended.revision}"
         error = f"; 1-step error {format_number(ended.one_step_after)}" if ended.revision else ""
         refusals = format_counts(ended.refusals) or "none refused"

@@ -49,6 +49,7 @@ from coframe.protocol.status import (
     MemberStatus,
     NodeStatus,
     PoolStatus,
+    RoundSummary,
 )
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
 from coframe.replay.explanation import format_names, summarize_round
@@ -170,7 +171,7 @@ async def read_status(
     members = await _describe_members(context, report.standings if report else {}, state)
     policy, sites = config.rounds, [member for member in members if member.role == Role.SITE]
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
-    summary = summarize_round(report, ended_contributions) if report else None
+    summary = _summarize_last_round(report, ended_contributions, state) if report else None
     site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
@@ -291,6 +292,15 @@ def _list_ended_contributions(report: RoundReport, pending_attempts: Sequence[Re
     attempts = assign_attempts([*(report.refused_attempts or ()), *pending_attempts])
     items = [item for number, item in attempts if number == round_number] + list_contributions(report)
     return list({item.site: item for item in items}.values())
+
+
+def _summarize_last_round(
+    report: RoundReport, contributions: Sequence[Contribution], state: RoundState
+) -> RoundSummary:
+    summary, head = summarize_round(report, contributions), state.head
+    if summary.skip_reason == Reason.ROUND_LOST and head.round_number == summary.round:  # Its report has no revision.
+        return replace(summary, revision=head.number, base_revision=head.base_revision)
+    return summary
 
 
 async def _read_live_round(
