@@ -17,7 +17,10 @@ The command recognizes the reply by its text, since the released nodes give it n
 All three cases then exited 0, and their backups restored. A backup of mixed releases exited 0 too.
 With a node down, an unmounted archive still failed the backup, and a wrong archive on one node cost it no blob.
 
+**A regression.** A model testing that fix gave both running nodes a wrong archive, and the backup omitted 12 evicted blobs with a warning. Such a node now adds the conflict to that reply,
+as it does to `not_found`, so the backup fails. `tests/node/cluster/test_mixed_archives.py` checks the reply.
+
 **Test.** `tests/administration/test_backup_with_node_down.py`. `tests/node/cluster/test_backup.py::test_backup_with_expired_rounds_succeeds_while_one_node_is_down[False]` checks the text against real nodes.
 
 **Cost.** After such a timeout, the nodes may read each remaining blob twice. A backup that fails during a download takes two retry timeouts.
-If only the absent node has a blob, as after a second node's disk failure, or if most nodes have a wrong archive, the run reports it as missing or lost. The next run requests it again.
+If only the absent node has a blob, as after a second node's disk failure, or if most nodes have a wrong archive and an earlier release, the run reports it as missing or lost. The next run requests it again.

@@ -137,6 +137,15 @@ async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path,
             with pytest.raises(UnavailableError, match="but an archive may"):
                 await client.download_blob(blob)
 
+            async def is_archive_named() -> bool:
+                with pytest.raises(UnavailableError) as raised:
+                    await client.download_blob(blob)
+                return "with 0 pieces, but an archive may" in str(raised.value)
+
+            if not is_s3:  # A backup would take a reply that ends in "0 pieces" for a deleted blob.
+                cluster.kill_node(2)
+                await wait_until(is_archive_named)
+
         shutil.copytree(tmp_path / "archive", tmp_path / "copy")
         await restart_nodes(range(3), replace(storage, archive_url=str(tmp_path / "copy")))
         await pool.run_round(2)

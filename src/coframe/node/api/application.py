@@ -30,6 +30,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.members import Member
 from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
+from coframe.storage.blobs.fetching import MissingPiecesError
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 from coframe.storage.blobs.store import AbsentRoundBlobError
 from coframe.storage.metadata.write_conditions import require_for_writes
@@ -115,7 +116,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 call = replace(call, max_wait_ms=0)
             try:
                 reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
-            except AbsentRoundBlobError as error:  # A client asks no second node after ``not_found``.
+            except (AbsentRoundBlobError, MissingPiecesError) as error:  # A client takes either for a deleted blob.
                 if conflict := await context.archive_markers.describe_wrong_archive():
                     raise UnavailableError(f"{error.message}, but an archive may: {conflict}") from error
                 raise

@@ -27,6 +27,10 @@ class CorruptBlobError(UnavailableError):
     """All nodes answered, and enough pieces pass their checksums, but they do not decode to the blob."""
 
 
+class MissingPiecesError(UnavailableError):
+    """The nodes that answered have too few pieces."""
+
+
 async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
     # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
@@ -52,7 +56,7 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
         raise CorruptBlobError(f"cannot rebuild the {blob.kind} blob {blob.digest}: its pieces give another hash")
     if len(replies) == len(peers.readable_nodes) and not holders:
         raise RefusalError(Reason.NOT_FOUND, f"no node has the {blob.kind} blob {blob.digest}")
-    raise UnavailableError(
+    raise MissingPiecesError(
         f"cannot rebuild the {blob.kind} blob {blob.digest}: {len(replies)} of {peers.node_count} nodes answered, "
         f"with {sum(map(len, holders.values()))} pieces"
     )
