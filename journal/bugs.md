@@ -148,6 +148,9 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-g 2 | fixed | [slow-disks-never-found](bug-slow-disks-never-found.md) | `node/cluster/test_slow_founder.py` |
 | core-g 3 | fixed | [full-archive-prevents-recoding](bug-full-archive-prevents-recoding.md) | `storage/blobs/test_interrupted_archiving.py` |
 | core-g 4 | fixed | [retention-leaves-temporary-files](bug-retention-leaves-temporary-files.md) | `storage/blobs/test_interrupted_archiving.py` |
+| core-g 5 | fixed | [full-disk-newest-log](bug-full-disk-newest-log.md) | `node/cluster/test_slow_founder.py` |
+| core-g 6 | no bug | [downgrade-of-a-majority](bug-downgrade-of-a-majority.md) | In the entry |
+| core-g leads | fixed | [trial-object-needs-deletion](bug-trial-object-needs-deletion.md), [retention-leaves-trial-objects](bug-retention-leaves-trial-objects.md), [archive-outage-counts-as-loss](bug-archive-outage-counts-as-loss.md) | `storage/blobs/test_interrupted_archiving.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
@@ -326,7 +329,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-f 3 | fixed | [lost-report-hides-status](bug-lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
-| operator-g 3 | fixed | [replacement-before-first-start](bug-replacement-before-first-start.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 3 | open in part | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md) | `site/test_inspection.py`, `node/test_lost_round_config.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
