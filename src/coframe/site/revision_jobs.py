@@ -12,6 +12,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.site_errors import assess_scores
 from coframe.site.background import LatestJobRunner
 from coframe.site.credentials import load_credentials
+from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
 from coframe.site.network_settings import build_client_options
 from coframe.site.site_model import SiteModel
@@ -93,6 +94,8 @@ async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
 
 
 def _export_tuned(model: SiteModel, pool_key: str, revision_hash: str, path: Path) -> None:
+    if model.source.cached_count < DEFAULT_EXAMPLE_COUNT:  # After a start or a rescan, the buffer is still filling.
+        model.source.wait_for_refill()
     model.on_step()
     tuned = model.fine_tune()
     content = model.encode_export(pool_key, revision_hash, tuned)
