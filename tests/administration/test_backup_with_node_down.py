@@ -92,3 +92,8 @@ async def test_blob_that_may_exist_fails_the_backup(copier, replies, message):
     replies[1] = message
     with pytest.raises(UnavailableError):
         await copier.save_blobs([BLOB])
+
+
+async def test_record_that_a_restore_lost_does_not_fail_the_backup(copier):
+    await copier.save_blobs([record := describe_blob(BlobKind.RECORD, 0, CONTENT)])
+    assert copier.missing_blobs == {record}

@@ -345,3 +345,12 @@ def test_site_replay_names_an_aborted_round(tmp_path: Path) -> None:
     assert "which an administrator aborted" in invoke_command("replay", bundle_directory)
     with pytest.raises(CoframeError, match="does not hold the model of revision 0"):
         invoke_command("model", "export", tmp_path / "model", "--bundle", bundle_directory)
+
+
+def test_follow_cosigns_the_head_with_a_rotated_key(pool: LivePool, auditor_directory: Path) -> None:
+    run_replay(auditor_directory, "--first-round=2", "--last-round=3")
+    invoke_command("site", "rotate-key", "-d", auditor_directory)
+    invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=3")
+    auditor = load_credentials(auditor_directory)
+    run_replay(pool.sites["a"].store.directory, "--last-round=3", "--auditor-key", auditor.key.public_key)
+    assert load_own_cosignature(auditor_directory, auditor).message.unchecked_round_count == 1

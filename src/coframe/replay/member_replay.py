@@ -77,8 +77,8 @@ async def resume_replay(client: PoolClient, directory: Path, expectations: Expec
     await check_cosignature(client, history, signed)
     summary = replace(summarize_history(history, 0, 0, ()), lost_rounds=())  # The earlier replay accepted them.
     await expectations.check_replay(client, history, summary)
-    if signed.message.public_key == credentials.key.public_key:
-        await client.put_cosignature(signed)  # The earlier replay may have ended before it published the file.
+    # The key may have been rotated, or the earlier replay may have ended before it published the file.
+    await cosign_head(client, directory, history, summary)
     return round_number
 
 
