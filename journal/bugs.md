@@ -64,7 +64,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f lead: split bags | fixed | [joined-bag-changes-side](bug-joined-bag-changes-side.md) | `logs/test_changed_logs.py` |
 | clients-g 1 | fixed | [rename-skips-other-spelling](bug-rename-skips-other-spelling.md) | `logs/test_column_identity.py` |
 | clients-g 3 | fixed | [small-data-set-replaces-inputs](bug-small-data-set-replaces-inputs.md) | `logs/test_column_identity.py` |
-| clients-g 4 | fixed | [open-report-shows-standings](bug-open-report-shows-standings.md) | `administration/test_open_reports.py` |
+| clients-g 4 | fixed | [open-report-shows-standings](bug-open-report-shows-standings.md), [redacted-report-confirms-standings](bug-redacted-report-confirms-standings.md) | `administration/test_open_reports.py` |
 | clients-g 5 | fixed | [absent-episode-causes-no-rescan](bug-absent-episode-causes-no-rescan.md) | `logs/test_changed_logs.py` |
 | clients-g 6 | fixed | [stream-timeout-changes-sides](bug-stream-timeout-changes-sides.md) | `logs/test_changed_logs.py` |
 | clients-g 7 | fixed | [unused-joint-drops-frames](bug-unused-joint-drops-frames.md) | `logs/test_optional_columns.py` |
@@ -74,6 +74,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
 | clients-g 13 | fixed | [unit-cache-outlives-column-names](bug-unit-cache-outlives-column-names.md) | `logs/test_column_identity.py` |
 | clients-g 14 | fixed | [rare-frames-count-five-times](bug-rare-frames-count-five-times.md) | `model/test_variety.py` |
+| clients-g 15 | fixed | [expired-open-round-fails-site-replay](bug-expired-open-round-fails-site-replay.md) | `administration/test_open_reports.py` |
 | clients-g leads | fixed | [anchor-creation-race](bug-anchor-creation-race.md), [export-refuses-unused-nan](bug-export-refuses-unused-nan.md), [join-and-disclosure-count-copies](bug-join-and-disclosure-count-copies.md) | `site/test_exports.py`, `site/test_inspection.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -213,6 +214,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
 | intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
 | intermittent test of the download | fixed | [download-timeout-overflow](bug-download-timeout-overflow.md) | `logs/test_encoder_download.py` |
+| intermittent tests under load | fixed | [intermittent-tests](bug-intermittent-tests.md) | `site/test_transport.py`, `release/test_rolling_upgrade.py` |
 | lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
@@ -244,6 +246,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 7 | fixed | [fast-start-omitted-from-frame-rate](bug-fast-start-omitted-from-frame-rate.md) | `logs/test_frame_bursts.py` |
 | logs review 8 | fixed | [idle-episodes-count-as-other-unit](bug-idle-episodes-count-as-other-unit.md) | `logs/test_rescanned_logs.py` |
 | logs review 9 | fixed | [idle-episodes-confirm-unit](bug-idle-episodes-confirm-unit.md) | `logs/test_rescanned_logs.py` |
+| logs review 10 | fixed | [first-action-topic-wins](bug-first-action-topic-wins.md), [pool-camera-replaces-larger-logs](bug-pool-camera-replaces-larger-logs.md), [rename-shifts-correct-columns](bug-rename-shifts-correct-columns.md) | `logs/test_column_identity.py` |
 | logs review lead: frame rate | fixed | [recorder-stalls-raise-frame-rate](bug-recorder-stalls-raise-frame-rate.md) | `logs/test_frame_bursts.py` |
 | marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
 | marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
@@ -331,7 +334,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 3 | open in part | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
-| operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md) | `site/test_inspection.py`, `node/test_lost_round_config.py` |
+| operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
@@ -350,6 +353,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | restore review: replaced administrator | fixed | [trusted-disks-replaced-administrator](bug-trusted-disks-replaced-administrator.md) | `node/cluster/test_old_disks.py` |
 | restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
+| review of the core groups | fixed | [unequal-core-halves](bug-unequal-core-halves.md) | `concurrency/test_core_groups.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
