@@ -43,6 +43,7 @@ from tests.node.cluster.training_pool import TrainingPool
 
 RECOVERY_TIMEOUT_S = 180
 SINGLE_NODE_TIMEOUT_S = 30  # A single node need not recover, so this only bounds how long its replies are checked.
+SIGBUS_MESSAGE = b"Fatal Python error: Bus error"
 PIECE_PATTERNS = tuple(
     f"blobs/pieces-v1/{name}/*" for name in ("submission/*", "revision/*", "record/0", "record/[1-9]*")
 )
@@ -367,6 +368,18 @@ class LoadedPool(SweptPool):
     async def _run_sites(self) -> list[HistoryEntry]:
         return [*await asyncio.gather(*(self.pool.sites[name].run_round() for name in "ab")), *await self._load]
 
+    def _read_case_log(self) -> bytes:
+        return self.cluster.get_log_path(0).read_bytes()[self._log_offset :]
+
+    async def _wait_for_exit(self) -> None:
+        """Restart the node once, as systemd would, if it has logged a SIGBUS after damage to its mapped WAL index."""
+        await super()._wait_for_exit()
+        if self._is_sigbus_allowed and SIGBUS_MESSAGE in self._read_case_log():
+            print("  restarted after SIGBUS")
+            self._is_recovery_required = True
+            self.cluster.start_node(0)
+            await super()._wait_for_exit()
+
     async def _wait_for_refusal(self) -> bool:
         """Return only once the node has exited with the cause, or its status reports a loss."""
 
@@ -379,16 +392,21 @@ class LoadedPool(SweptPool):
         return False
 
     async def run_case(self, case: Case, generator: random.Random) -> bool:
-        """A single node that does not recover must exit with the cause, or report lost blobs."""
+        """A single node that does not recover must exit with the cause, or report lost blobs.
+
+        After a restart for SIGBUS it must recover, and the round must accept the delta of every receipt.
+        """
+        self._is_sigbus_allowed = (case.pattern, case.restarted_nodes) == ("metadata.sqlite-shm", "none")
+        self._is_recovery_required = False
 
         async def is_cause_reported() -> bool:
             if self.cluster.get_process_id(0) is not None:
                 return bool((await self._fetch_status()).durability.lost_blob_count)
-            log = self.cluster.get_log_path(0).read_bytes()[self._log_offset :]
-            assert f"error: {self._data_directory}".encode() in log
+            assert f"error: {self._data_directory}".encode() in self._read_case_log()
             return True
 
         if not (is_recovered := await super().run_case(case, generator)):
+            assert not self._is_recovery_required, "node 0 did not recover in its restart after SIGBUS"
             await wait_until(is_cause_reported, SINGLE_NODE_TIMEOUT_S)
         return is_recovered
 

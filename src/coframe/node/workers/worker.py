@@ -1,6 +1,7 @@
 """The set-up that every process of a node shares."""
 
 import asyncio
+import faulthandler
 import gc
 import logging
 import os
@@ -26,6 +27,7 @@ WORKER_NODE_VARIABLE = "COFRAME_WORKER_NODE"
 """The supervisor sets both variables for its workers."""
 ROLE_CHANGE_VARIABLE = "COFRAME_WORKER_ROLE_CHANGED_AT"
 """``time.monotonic()`` when a change of the nodes last restarted this supervisor's workers, or -inf."""
+STDERR_DESCRIPTOR = 2
 MONITOR_INTERVAL_S = 1.0
 DESCRIPTOR_WARNING_FRACTION = 0.9
 DESCRIPTOR_WARNING_INTERVAL_S = 60.0
@@ -75,6 +77,9 @@ def configure_process(log_level: str, **log_fields: object) -> None:
         cache_logger_on_first_use=True,
     )
     logging.lastResort = _LibraryLogHandler(logging.WARNING)
+    # A mapped file that is truncated or unreadable, such as metadata.sqlite-shm, raises SIGBUS and no exception.
+    # The handler writes the signal and the faulting thread's stack as plain text; the signal then ends the process.
+    faulthandler.enable(STDERR_DESCRIPTOR, all_threads=False)
     os.umask(0o077)
     raise_open_file_limit()
 
