@@ -451,3 +451,14 @@ async def test_one_damaged_file_changes_no_signed_message(pool_path, library_pat
         if case not in failed_cases:
             shutil.rmtree(directory)
     assert not failed_cases
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the status requires the blob of the pool's configuration")
+async def test_single_node_serves_its_status_without_the_configuration_blob(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+        cluster.kill_node(0)
+        for path in cluster.get_data_directory(0).glob("blobs/pieces-v1/record/0/*"):
+            os.truncate(path, 0)
+        cluster.start_node(0)
+        await cluster.wait_until_ready()
+        await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
