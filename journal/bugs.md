@@ -63,18 +63,21 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f lead: held-out sides | fixed | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
 | clients-f lead: split bags | fixed | [joined-bag-changes-side](bug-joined-bag-changes-side.md) | `logs/test_changed_logs.py` |
 | clients-g 1 | fixed | [rename-skips-other-spelling](bug-rename-skips-other-spelling.md) | `logs/test_column_identity.py` |
+| clients-g 2 | fixed | [restore-contradicts-auditor](bug-restore-contradicts-auditor.md) | `administration/test_delta_access.py` |
 | clients-g 3 | fixed | [small-data-set-replaces-inputs](bug-small-data-set-replaces-inputs.md) | `logs/test_column_identity.py` |
 | clients-g 4 | fixed | [open-report-shows-standings](bug-open-report-shows-standings.md), [redacted-report-confirms-standings](bug-redacted-report-confirms-standings.md) | `administration/test_open_reports.py` |
 | clients-g 5 | fixed | [absent-episode-causes-no-rescan](bug-absent-episode-causes-no-rescan.md) | `logs/test_changed_logs.py` |
 | clients-g 6 | fixed | [stream-timeout-changes-sides](bug-stream-timeout-changes-sides.md) | `logs/test_changed_logs.py` |
 | clients-g 7 | fixed | [unused-joint-drops-frames](bug-unused-joint-drops-frames.md) | `logs/test_optional_columns.py` |
 | clients-g 8 | fixed | [wider-unnamed-action-accepted](bug-wider-unnamed-action-accepted.md) | `logs/test_column_identity.py` |
-| clients-g 9 | fixed | [tuned-export-stale-after-restart](bug-tuned-export-stale-after-restart.md) | `site/test_exports.py` |
+| clients-g 9 | fixed | [tuned-export-stale-after-restart](bug-tuned-export-stale-after-restart.md), [restart-tunes-on-partial-buffer](bug-restart-tunes-on-partial-buffer.md) | `site/test_exports.py`, `site/test_revision_jobs.py` |
 | clients-g 10 | fixed | [disclosure-sample-of-previous-round](bug-disclosure-sample-of-previous-round.md) | `site/test_inspection.py` |
+| clients-g 11 | fixed | [key-rotation-hides-cosignature](bug-key-rotation-hides-cosignature.md) | `administration/test_delta_access.py` |
 | clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
 | clients-g 13 | fixed | [unit-cache-outlives-column-names](bug-unit-cache-outlives-column-names.md) | `logs/test_column_identity.py` |
 | clients-g 14 | fixed | [rare-frames-count-five-times](bug-rare-frames-count-five-times.md) | `model/test_variety.py` |
 | clients-g 15 | fixed | [expired-open-round-fails-site-replay](bug-expired-open-round-fails-site-replay.md) | `administration/test_open_reports.py` |
+| clients-g 16 | open | [repeated-reply-ends-replay](bug-repeated-reply-ends-replay.md) | `administration/test_delta_access.py` |
 | clients-g leads | fixed | [anchor-creation-race](bug-anchor-creation-race.md), [export-refuses-unused-nan](bug-export-refuses-unused-nan.md), [join-and-disclosure-count-copies](bug-join-and-disclosure-count-copies.md) | `site/test_exports.py`, `site/test_inspection.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -332,6 +335,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-f 3 | fixed | [lost-report-hides-status](bug-lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 2 | fixed | [backup-with-lost-record-and-node-down](bug-backup-with-lost-record-and-node-down.md) | `administration/test_backup_with_node_down.py` |
 | operator-g 3 | open in part | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |

@@ -354,3 +354,29 @@ def test_follow_cosigns_the_head_with_a_rotated_key(pool: LivePool, auditor_dire
     auditor = load_credentials(auditor_directory)
     run_replay(pool.sites["a"].store.directory, "--last-round=3", "--auditor-key", auditor.key.public_key)
     assert load_own_cosignature(auditor_directory, auditor).message.unchecked_round_count == 1
+
+
+@pytest.mark.parametrize("options", [(), ("--follow", "--last-round=3")])
+def test_cosignature_of_skipped_rounds_that_a_restore_reopened_vouches_only_for_its_head(
+    pool: LivePool, auditor_directory: Path, options: tuple[str, ...]
+) -> None:
+    run_replay(auditor_directory, "--last-round=1")
+    path, key = auditor_directory / "cosignature.json", load_credentials(auditor_directory).key
+    cosignature = read_message_file(path, Signed[Cosignature]).message
+    path.write_bytes(encode_message(key.sign_message(replace(cosignature, round_number=3))))
+    site_arguments = pool.sites["a"].store.directory, "--cosignature", path
+    assert "rounds 2 to 3 against a cosignature" in run_replay(*site_arguments)["unchecked"][-1]
+    with pytest.raises(IntegrityError, match="has cosigned 1 rounds, expected 3"):
+        run_replay(*site_arguments, "--auditor-key", key.public_key)
+    assert run_replay(auditor_directory, *options)["round_count"] == (2 if options else 3)
+    cosignature = read_message_file(path, Signed[Cosignature]).message
+    assert (cosignature.round_number, cosignature.head_revision, cosignature.unchecked_round_count) == (3, 3, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=IntegrityError, reason="journal/bug-repeated-reply-ends-replay.md")
+def test_follow_outlasts_a_proxy_that_repeats_a_reply(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+    get_extract, substitutions = PoolClient.get_report_extract, {3: 2}
+    monkeypatch.setattr(
+        PoolClient, "get_report_extract", lambda client, number: get_extract(client, substitutions.pop(number, number))
+    )
+    assert run_replay(pool.sites["a"].store.directory, "--follow", "--last-round=3")["round_count"] == 3

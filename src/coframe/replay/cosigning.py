@@ -3,6 +3,8 @@
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
@@ -41,8 +43,8 @@ async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory,
     credentials, signed = client.credentials, load_own_cosignature(directory, client.credentials)
     signed_round, unchecked_count = 0, 0
     if signed is not None:
-        await check_cosignature(client, history, signed)
-        signed_round, unchecked_count = signed.message.round_number, signed.message.unchecked_round_count
+        previous = await check_cosignature(client, history, signed)
+        signed_round, unchecked_count = previous.round_number, previous.unchecked_round_count
     if signed is None or summary.last_round >= signed_round:
         if summary.first_round == 1:
             signed_round, unchecked_count = 0, 0
@@ -60,9 +62,12 @@ async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory,
     return signed.message
 
 
-async def check_cosignature(client: PoolClient | None, history: PoolHistory, signed: Signed[Cosignature]) -> None:
+async def check_cosignature(
+    client: PoolClient | None, history: PoolHistory, signed: Signed[Cosignature]
+) -> Cosignature:
     """Raise ``IntegrityError`` unless the cosigned head and that of ``history`` are on one chain.
 
+    Return the cosignature, up to the round for which it vouches.
     ``client`` supplies the chain up to a cosigned round after the end of ``history``.
     """
     with locate_errors(f"the cosignature of auditor {signed.message.auditor!r}"):
@@ -76,12 +81,18 @@ async def check_cosignature(client: PoolClient | None, history: PoolHistory, sig
             if later.revisions[: len(revisions)] != revisions:
                 raise IntegrityError(f"the chain of round {round_number} does not extend the replayed chain")
             revisions = later.revisions
+        # A restore can open skipped rounds again. If one has published since, the auditor has not checked it.
+        later_revisions = [item.message for item in revisions[cosignature.head_revision :][:2]]
+        is_reopened = len(later_revisions) == 2 and later_revisions[1].round_number <= round_number
+        if is_reopened and hash_message(later_revisions[0]) == cosignature.head_hash:
+            return replace(cosignature, round_number=later_revisions[0].round_number)
         head = next(item.message for item in reversed(revisions) if item.message.round_number <= round_number)
         if (cosignature.head_revision, cosignature.head_hash) != (head.number, hash_message(head)):
             raise IntegrityError(
                 f"it has another head after round {round_number}: revision {cosignature.head_revision} "
                 f"({cosignature.head_hash}), expected revision {head.number} ({hash_message(head)})"
             )
+        return cosignature
 
 
 def list_uncosigned_rounds(summary: ReplaySummary, cosignatures: Sequence[Cosignature]) -> list[str]:

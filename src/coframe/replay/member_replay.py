@@ -50,9 +50,8 @@ class Expectations:
         if client is not None:
             signed_cosignatures += await client.list_cosignatures()
             known_keys |= {reader.public_key for reader in await client.list_readers() if reader.role == Role.AUDITOR}
-        for signed in signed_cosignatures:
-            await check_cosignature(client, history, signed)
-        cosignatures = [signed.message for signed in signed_cosignatures if signed.message.public_key in known_keys]
+        cosignatures = [await check_cosignature(client, history, signed) for signed in signed_cosignatures]
+        cosignatures = [cosignature for cosignature in cosignatures if cosignature.public_key in known_keys]
         require_auditors(summary, cosignatures, required_keys)
         return cosignatures
 
@@ -74,7 +73,8 @@ async def resume_replay(client: PoolClient, directory: Path, expectations: Expec
     if not await client.list_results(round_number, 1):
         raise IntegrityError(f"the auditor has cosigned round {round_number}, but the history ends before that round")
     check_chain(history := await fetch_history(client, round_number, round_number))
-    await check_cosignature(client, history, signed)
+    if (vouched_round := (await check_cosignature(client, history, signed)).round_number) < round_number:
+        return vouched_round
     summary = replace(summarize_history(history, 0, 0, ()), lost_rounds=())  # The earlier replay accepted them.
     await expectations.check_replay(client, history, summary)
     # The key may have been rotated, or the earlier replay may have ended before it published the file.
