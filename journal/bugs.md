@@ -215,6 +215,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | guards 10 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
+| intermittent hang on 2 cores | fixed | [tests-inherit-real-time-priority](bug-tests-inherit-real-time-priority.md) | `conftest.py`, `deployment/test_scheduling_policy.py` |
 | intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
 | intermittent test of the download | fixed | [download-timeout-overflow](bug-download-timeout-overflow.md) | `logs/test_encoder_download.py` |
 | intermittent tests under load | fixed | [intermittent-tests](bug-intermittent-tests.md) | `site/test_transport.py`, `release/test_rolling_upgrade.py` |

@@ -99,3 +99,20 @@ def reset_logging() -> Iterator[None]:
     """A command that a test runs in this process binds the logger to a stream that closes when the command ends."""
     yield
     structlog.reset_defaults()
+
+
+@contextmanager
+def preserve_scheduling_policy() -> Iterator[None]:
+    """As root, the SVT-AV1 encoder gives its caller real-time priority, which every later child process inherits."""
+    policy, parameters = os.sched_getscheduler(0), os.sched_getparam(0)
+    try:
+        yield
+    finally:
+        if os.sched_getscheduler(0) != policy:
+            os.sched_setscheduler(0, policy, parameters)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol() -> Generator[None, object, object]:
+    with preserve_scheduling_policy():
+        return (yield)
