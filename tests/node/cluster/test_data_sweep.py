@@ -65,7 +65,7 @@ COMMON_PATTERNS = (
 SNAPSHOT_PATTERNS = ("state/member/snap/*.snap", "previous/member/snap/*.snap")
 FILE_PATTERNS = {
     1: (*COMMON_PATTERNS, *(f"metadata.sqlite{suffix}" for suffix in ("", "-wal", "-shm", "-revision"))),
-    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS))),
+    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS, "served"))),
 }
 # Files that exist only briefly, or after a crash. A case first creates them as copies: {target: source}.
 LEFTOVER_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")
