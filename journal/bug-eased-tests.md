@@ -81,3 +81,13 @@ A model that had written neither commit compared `7ee1b67` and `f295ed3` with th
 `c47b852` changes the promise check's rule for the best revision after a skipped revert. A model that did not write it found it right by [format 4](../docs/formats/version-4.md#reverts-and-ages), and as strict.
 Both rules admit exactly one revision: the old one the revert's target, and the new one the previous report's best revision, which the check does not take from the pool's `before_revert`.
 On constructed reports, it refused the target and a third revision in format 4, and still required the target in format 3.
+
+A model that wrote none of them read the four changes to [tests that failed under load](bug-intermittent-tests.md), and one copied script. It found all as strict.
+
+| Change | Evidence |
+|---|---|
+| `c2e84ef`, the addresses after a growth | Both the file and the memory must still have them, within the same timeout and before node 0 is killed. Read, not run. |
+| `7bf1514`, the override | It only adds a wait for the nodes' quorum. No assertion changed. The recovery now has that wait's timeout in place of a command's retries, which the test did not set. Read, not run. |
+| `e44d8f0`, the long poll | Stricter: the fault now always hits a poll that has arrived. |
+| `e44d8f0`, `stall_free_clock` | The slow probe's test still fails if the monitor ignores progress, and if it never detects a failure. The lower bounds on durations can only get harder. The fixture hides a client that blocks the event loop, but the file did not detect that before: with a blocking sleep of 2 s in `detect_failure`, it passes with and without the fixture. |
+| The [power failure during an archive upload](bug-eviction-before-archive-fsync.md) | The workload, the power failure and the final read are the same. The blocked fsync and a journal commit interval of 300 s widen the window. Unlike the original, it can pass without an eviction, so a pass counts only if the nodes can no longer rebuild the blob, as in two of the three recorded runs; in the third, a node still had a whole copy. In the reader's own runs, one each and both after the eviction, 5303cbd lost the blob and 43dcdd1 did not. |

@@ -7,4 +7,4 @@
 - **Test:** `tests/storage/blobs/test_interrupted_archiving.py`.
 - **Cost:** one fsync of a directory for each such piece.
 - **Rerun:** with the fix, the case's script never sees the eviction that it waits for. Another model's copy blocks only the last upload's directory fsync, cuts the power after the eviction or after 15 s, and keeps the final check.
-  It lost the blob in 2 of 2 runs on 5303cbd, and in 0 of 3 with the fix, although only one piece remained on the nodes. Without the loss of unsynced writes, 5303cbd passed. The copy has had no second reader.
+  It lost the blob in 2 of 2 runs on 5303cbd, and in 0 of 3 with the fix, although only one piece remained on the nodes. Without the loss of unsynced writes, 5303cbd passed. A [second reader](bug-eased-tests.md) found the copy as strict.
