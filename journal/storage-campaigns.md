@@ -43,7 +43,7 @@ Those runs paused the node, had two sites, and damaged at most four files of a k
 - Failing reads reach a running etcd: its files become unreadable, and a process that maps the file gets `SIGBUS`.
 - A single node that does not recover must exit with the cause, or report lost blobs.
 
-`COFRAME_DAMAGE_SEED=3 pytest -s tests/node/cluster/test_data_sweep.py` runs all of it. **That has not been run whole.** These are all runs, with seed 3 on 5303cbd and a selection in `COFRAME_DAMAGE_CASES`:
+`COFRAME_DAMAGE_SEED=3 pytest -s tests/node/cluster/test_data_sweep.py` runs all of it. **On 3 nodes, that has not been run whole.** These were the first runs, with seed 3 on 5303cbd and a selection in `COFRAME_DAMAGE_CASES`:
 
 | Nodes | Restarted | Selection | Result |
 |---|---|---|---|
@@ -53,8 +53,46 @@ Those runs paused the node, had two sites, and damaged at most four files of a k
 | 1 | One | `tmp\|metadata` | 15 of 15 passed: 10 recovered, and 5 reported the cause |
 | 1 | None | `tmp\|metadata` | 11 recovered and 2 failed. The run was stopped in case 14 of 15, failing reads of `metadata.sqlite-wal`, which has no result. |
 
-**Open.** In both failures `metadata.sqlite-shm` was truncated or unreadable under a running single node. SQLite maps that file, so processes got `SIGBUS`, and the node exited without naming the file. No wrong record was served.
-The node recovers from both kinds of damage if they precede a start. No fix was tried, so these two cases still fail.
+In both failures `metadata.sqlite-shm` was truncated or unreadable, and the node [died of `SIGBUS` without a message](bug-silent-sigbus.md).
+
+#### Without a selection
+
+Seed 3 on 339ff1b, before that fix. The five parameter sets ran at once on three cores, at a machine load of 55 to 210.
+The single-node sets ran all their cases. The 3-node sets took minutes for each case, and were stopped after 16 minutes. No check saw a wrong signed record or an earlier head.
+
+| Nodes | Restarted | Cases | Recovered | Reported the cause | Failed | Interrupted | Not started |
+|---|---|---|---|---|---|---|---|
+| 1 | None | 63 | 47 | 12 | 4 | 0 | 0 |
+| 1 | One | 63 | 46 | 14 | 3 | 0 | 0 |
+| 3 | None | 90 | 6 | | 1 | 1 | 82 |
+| 3 | One | 90 | 2 | | 2 | 1 | 85 |
+| 3 | All | 90 | 4 | | 1 | 1 | 84 |
+
+The failures on a single node:
+
+| Restarted | Case | Result |
+|---|---|---|
+| None | `metadata.sqlite-shm fail_reads` | The silent `SIGBUS`, now fixed |
+| None | `metadata.sqlite-shm truncate_file`, `metadata.sqlite-wal fail_reads` | **Open.** The node stayed up, logged `database disk image is malformed`, and served no status. No fix and no restart was tried. |
+| None | `metadata.sqlite-wal truncate_file` | **Open.** It timed out too. Its node's log was not examined. |
+| One | `blobs/pieces-v1/record/0/*`, all three damages | **Open.** The [status is refused](bug-status-needs-configuration.md) instead of counting the loss. |
+
+These are all 3-node cases that started. No other has a result in this run. Each failure is the timeout of 180 s.
+
+| Restarted | Recovered | Timed out | Interrupted |
+|---|---|---|---|
+| None | `round-index-v2.sqlite* flip_bit`, `etcd/retained-*/**/* flip_bit`, `etcd/owner.json flip_bit`, `blobs/working-v1/[!f]*/* fail_reads`, `blobs/partial/* truncate_file`, `etcd/extraction/**/* flip_bit` | `served fail_reads` | `blobs/pieces-v1/revision/*/* flip_bit` |
+| One | `served fail_reads`, `round-index-v2.sqlite* fail_reads` | `blobs/pieces-v1/submission/*/* flip_bit`, `blobs/recoding.json fail_reads` | `etcd/state/member/snap/*.snap truncate_file` |
+| All | `etcd/state/member/snap/db truncate_file`, `blobs/pieces-v1/revision/*/* fail_reads`, `blobs/pieces-v1/record/0/* truncate_file`, `blobs/pieces-v1/record/0/* flip_bit` | `etcd/extraction/**/* truncate_file` | `blobs/pieces-v1/submission/*/* flip_bit` |
+
+#### Later runs, with seed 3
+
+| Commit | Cases | Result |
+|---|---|---|
+| 339ff1b with the fix | `sqlite-shm`, 1 node, no restart | 3 of 3 recovered, two of them after the restart for `SIGBUS`. Here the truncation killed the supervisor; above it killed only the workers. |
+| e1ce2b6 | The four 3-node timeouts | All failed before their damage: the sweep's list of file kinds lacked the new `etcd/served`. 4a403c8 adds it, and its nine cases have not run. |
+
+A second model read 5d973c1, which added `LoadedPool`. The short form keeps its cases, seed, timeouts, assertions and final replay, and still fails at the first exception.
 
 ## 2,000 rounds
 
