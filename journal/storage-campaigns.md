@@ -90,7 +90,8 @@ These are all 3-node cases that started. No other has a result in this run. Each
 | Commit | Cases | Result |
 |---|---|---|
 | 339ff1b with the fix | `sqlite-shm`, 1 node, no restart | 3 of 3 recovered, two of them after the restart for `SIGBUS`. Here the truncation killed the supervisor; above it killed only the workers. |
-| e1ce2b6 | The four 3-node timeouts | All failed before their damage: the sweep's list of file kinds lacked the new `etcd/served`. 4a403c8 adds it, and its nine cases have not run. |
+| e1ce2b6 | The four 3-node timeouts | All failed before their damage: the sweep's list of file kinds lacked the new `etcd/served`. 4a403c8 adds it. |
+| 4a403c8 | Those four, and `etcd/served fail_reads` without a restart | 5 of 5 recovered, and the pools replayed. These were new pools, two at a time, which suggests but does not prove that CPU contention caused the timeouts. The other eight cases of `etcd/served` have not run. |
 
 A second model read 5d973c1, which added `LoadedPool`. The short form keeps its cases, seed, timeouts, assertions and final replay, and still fails at the first exception.
 
