@@ -166,6 +166,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | dashboard 8 | fixed | [late-refusal](bug-late-refusal.md), [growth-shows-errors](bug-growth-shows-errors.md), [dashboard-statements](bug-dashboard-statements.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py`, `administration/test_dashboard_growth.py`, `storage/blobs/test_margin.py`, `administration/test_dashboard_statements.py` |
 | data sweep 1 | fixed | [silent-sigbus](bug-silent-sigbus.md) | `node/test_worker_logs.py` |
 | data sweep 2 | open | [status-needs-configuration](bug-status-needs-configuration.md) | `node/cluster/test_data_sweep.py` |
+| data sweep 3 | open | [damaged-database-keeps-node-up](bug-damaged-database-keeps-node-up.md) | `storage/test_live_damage.py` |
 | dependencies 1 (etcd log), `previous/` lead | fixed | [unreadable-etcd-log](bug-unreadable-etcd-log.md) | `node/cluster/test_damaged_metadata.py` |
 | dependencies 2 | fixed | [silent-name-server](bug-silent-name-server.md) | `concurrency/test_name_lookups.py` |
 | dependencies 5 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
