@@ -362,6 +362,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
 | review of the core groups | fixed | [unequal-core-halves](bug-unequal-core-halves.md) | `concurrency/test_core_groups.py` |
+| review of the first start | open | [earlier-restore-over-changed-nodes](bug-earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |

@@ -94,6 +94,13 @@ The maintainers ran these on the same machine, with unchanged limits:
 | The rounds report's fault campaign: 3, 5 and 7 nodes (seeds 201 to 203), a majority (204), and its two sweeps (205, 206) | `65ae35f` | **Failed**, each only because its checker accepts format versions 1 to 3 |
 | The same with [a checker that also accepts version 4](case-scripts.md): 3, 5 and 7 nodes (seeds 301 to 303), and a majority (304) | `e1ed07b` | Passed |
 | Its sweeps on 3 nodes: seed 305 with `--sweep 0 --rounds 15`, and 306 with `--sweep 2 --sweep-whole-node --processes 16 --rounds 12` | `aa94038` | Passed, after a first start with too few sites for the script had failed at once |
+| `campaign pairs` and `margins`; `mistakes` | `e34baf9` | Passed |
+| `momentum` | `e34baf9` | **Failed**: the check predated format 4's best revision after a skipped revert |
+| `momentum` with the corrected check; `members`, `rosters`; `upgrade` from 0.1.0 and 0.2.0 | `10388fd` | Passed |
+| `campaign restarts` and `resizing` | `e1ce2b6` | Passed |
+| `campaign links`, 7 nodes, seeds 44 and 101 to 106, at load averages of 60 to 150 | `e1ce2b6` | Five passed. **Seeds 102 and 104 failed** the schedule, with up to 56.5 and 47.4 s between openings, and accepted every honest delta. |
+
+Both failures of `links` overlapped a test suite with [real-time priority](bug-tests-inherit-real-time-priority.md), which is a likely cause but not a proven one. The reductions that published took at most 3.2 s.
 
 ## Release 0.3.0
 

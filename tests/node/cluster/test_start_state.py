@@ -250,3 +250,13 @@ def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkey
     monkeypatch.setattr(pki, "VALIDITY_START", datetime(2026, 1, 1, tzinfo=UTC))  # As in an earlier release.
     directory.node_ca_path.write_bytes(pki.create_authority("old").encode_certificate())
     assert "set this machine's clock, which shows 1970-01-02" in certificates.describe_certificate_warning(directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-restore-over-changed-nodes.md")
+def test_a_node_that_an_earlier_release_restored_ignores_the_node_set_of_a_surviving_machine(directory):
+    node_set = replace(read_node_set(directory.path), generation=3)
+    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
+    directory.initial_records_path.touch()
+    claim_data_directory(directory, 0)
+    prepare_stored_state(directory)
+    assert read_node_set(directory.path).generation == 0
