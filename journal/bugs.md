@@ -77,7 +77,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-g 13 | fixed | [unit-cache-outlives-column-names](bug-unit-cache-outlives-column-names.md) | `logs/test_column_identity.py` |
 | clients-g 14 | fixed | [rare-frames-count-five-times](bug-rare-frames-count-five-times.md) | `model/test_variety.py` |
 | clients-g 15 | fixed | [expired-open-round-fails-site-replay](bug-expired-open-round-fails-site-replay.md) | `administration/test_open_reports.py` |
-| clients-g 16 | open | [repeated-reply-ends-replay](bug-repeated-reply-ends-replay.md) | `administration/test_delta_access.py` |
+| clients-g 16 | fixed | [repeated-reply-ends-replay](bug-repeated-reply-ends-replay.md) | `administration/test_delta_access.py` |
 | clients-g leads | fixed | [anchor-creation-race](bug-anchor-creation-race.md), [export-refuses-unused-nan](bug-export-refuses-unused-nan.md), [join-and-disclosure-count-copies](bug-join-and-disclosure-count-copies.md) | `site/test_exports.py`, `site/test_inspection.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |

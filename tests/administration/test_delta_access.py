@@ -1,6 +1,7 @@
 """Who reads a delta, a site's replay and the auditors' cosignatures, on a real pool."""
 
 import asyncio
+import dataclasses
 import json
 import shutil
 import sys
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from aiohttp import ClientHandlerType, ClientRequest, ClientResponse
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
@@ -26,12 +28,13 @@ from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
-from coframe.site.credentials import load_credentials
+from coframe.site.attempt import ClientState
+from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.settings import load_settings
 from coframe.site.state import HistoryEntry, SiteStore
-from coframe.site.transport import PoolClient
+from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
@@ -373,10 +376,22 @@ def test_cosignature_of_skipped_rounds_that_a_restore_reopened_vouches_only_for_
     assert (cosignature.round_number, cosignature.head_revision, cosignature.unchecked_round_count) == (3, 3, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=IntegrityError, reason="journal/bug-repeated-reply-ends-replay.md")
-def test_follow_outlasts_a_proxy_that_repeats_a_reply(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
-    get_extract, substitutions = PoolClient.get_report_extract, {3: 2}
-    monkeypatch.setattr(
-        PoolClient, "get_report_extract", lambda client, number: get_extract(client, substitutions.pop(number, number))
-    )
+@pytest.mark.parametrize("path_part", ["/extract", "/blobs/record/"])
+def test_follow_outlasts_a_proxy_that_repeats_a_reply(
+    pool: LivePool, monkeypatch: pytest.MonkeyPatch, path_part: str
+) -> None:
+    """The five requests after the first one with ``path_part`` get the node's reply to that one."""
+    requests, initialize_state = [], ClientState.__init__
+
+    async def repeat_reply(request: ClientRequest, send_request: ClientHandlerType) -> ClientResponse:
+        if path_part not in request.url.path:
+            return await send_request(request)
+        requests.append(request)
+        return await send_request(requests[0] if len(requests) <= 6 else request)
+
+    def add_middleware(state: ClientState, credentials: Credentials, options: ClientOptions) -> None:
+        initialize_state(state, credentials, dataclasses.replace(options, middlewares=[repeat_reply]))
+
+    monkeypatch.setattr(ClientState, "__init__", add_middleware)
     assert run_replay(pool.sites["a"].store.directory, "--follow", "--last-round=3")["round_count"] == 3
+    assert len(requests) > 6

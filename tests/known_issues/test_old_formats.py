@@ -5,12 +5,15 @@ from msgspec.structs import replace
 
 from coframe.aggregation.payload import build_payload, get_probe_embeddings
 from coframe.alignment import IDENTITY
+from coframe.formats import get_round_format
 from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.federation import Federation
 from coframe.simulation.genesis import build_assets, create_open_config
@@ -19,6 +22,7 @@ from tests.aggregation.test_conversion import CONFIG as VERSION_1_CONFIG
 from tests.known_issues.pools import MODEL, STEM, create_definition, measure_error, measure_improvement
 from tests.known_issues.preconditions import check_precondition
 from tests.protocol.test_standings import apply_verdicts
+from tests.release.vectors import RECORD
 
 SEED = 1
 
@@ -67,3 +71,12 @@ def test_version_3_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new
 def test_version_3_suspends_a_site_that_ends_every_audit_in_round_timeout():
     standing = apply_verdicts(dict.fromkeys(range(1, 1000), Reason.ROUND_TIMEOUT), 3, [None, None])
     assert standing is not None and standing.suspension_count > 0
+
+
+VERSION_2_SHOWS_PENALTIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its record has all penalties")
+
+
+@pytest.mark.parametrize("version", [pytest.param(2, marks=VERSION_2_SHOWS_PENALTIES), 3, 4])
+def test_signed_round_record_names_no_penalized_site(version):
+    record = replace(RECORD, version=version, history=GateHistory({"penalized-site": 5}))
+    assert b"penalized-site" not in encode_message(get_round_format(version).records.redact_record(record))

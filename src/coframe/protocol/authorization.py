@@ -3,11 +3,12 @@
 import re
 from typing import Literal
 
-from coframe.protocol.encoding import Digest, Message
+from coframe.protocol.encoding import Digest, Message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 
 AUTHORIZATION_SCHEME = "Coframe"
+REQUEST_DIGEST_HEADER = "Coframe-Request-Digest"  # On each reply. Releases before 0.4.0 send none.
 _AUTHORIZATION_PATTERN = re.compile(AUTHORIZATION_SCHEME + r" ([0-9a-f]{64}) ([0-9a-f]{128}) (?:([0-9a-f]{64})|-)")
 
 
@@ -24,6 +25,11 @@ class RequestClaim(Message, frozen=True):
 def build_authorization(key: SigningKey, claim: RequestClaim) -> str:
     """Return the Authorization header. It carries the body's hash, so a node can check it before the body arrives."""
     return f"{AUTHORIZATION_SCHEME} {key.public_key} {key.sign_message(claim).signature} {claim.body_hash or '-'}"
+
+
+def compute_request_digest(authorization: str) -> str:
+    """Return what identifies the request with this Authorization header in its reply. Equal requests share it."""
+    return hash_bytes(authorization.encode(errors="replace"))[:16]
 
 
 def verify_authorization(header: str, pool: str, method: str, target: str) -> tuple[str, str | None]:

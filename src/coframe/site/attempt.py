@@ -12,7 +12,12 @@ import aiohttp
 from yarl import URL
 
 from coframe.protocol.api import SubmissionStatus
-from coframe.protocol.authorization import RequestClaim, build_authorization
+from coframe.protocol.authorization import (
+    REQUEST_DIGEST_HEADER,
+    RequestClaim,
+    build_authorization,
+    compute_request_digest,
+)
 from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.releases import RELEASE_HEADER, parse_release
@@ -169,6 +174,7 @@ class Attempt:
             request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares
         ) as response:
             exchange.status, self._active_at = response.status, time.monotonic()
+            self._check_request_digest(response, compute_request_digest(headers["Authorization"]))
             self._client.monitor.record_advice(response.headers)
             self.preferred_nodes = parse_node_indices(response.headers.get(PREFERRED_NODE_HEADER, ""))
             self._client.node_release = parse_release(response.headers.get(RELEASE_HEADER))
@@ -176,6 +182,17 @@ class Attempt:
             if self._client.on_start_check is not None and check_id.isascii() and check_id.isalnum():
                 self._client.on_start_check(check_id)
             await self._read_reply(request, response, exchange)
+
+    def _check_request_digest(self, response: aiohttp.ClientResponse, expected_digest: str) -> None:
+        """Refuse the reply to another request. Status 401 is exempt: a proxy may have replaced the Authorization."""
+        digest = response.headers.get(REQUEST_DIGEST_HEADER, expected_digest)
+        if digest != expected_digest and response.status != HTTPStatus.UNAUTHORIZED:
+            if self._transport is not None:  # Its next reply could be the one to this request.
+                reset_connection(self._transport)
+            raise UnavailableError(
+                f"a proxy returned the reply to another request: {REQUEST_DIGEST_HEADER} is {digest[:64]!a}, "
+                f"expected {expected_digest!a}"
+            )
 
     async def _generate_chunks(
         self, body: memoryview, before_chunk: UploadHook | None, exchange: Exchange

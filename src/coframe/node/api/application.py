@@ -25,7 +25,7 @@ from coframe.node.api.refusal_pauses import create_pause_middleware, record_call
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.state.membership import build_caller_condition
-from coframe.protocol.authorization import verify_authorization
+from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.rollback import START_CHECK_HEADER
@@ -141,8 +141,14 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         if (check_id := context.start_check.check_id) is not None:
             response.headers[START_CHECK_HEADER] = check_id
 
+    async def add_request_digest(request: web.Request, response: web.StreamResponse) -> None:
+        if authorization := request.headers.get("Authorization"):
+            response.headers[REQUEST_DIGEST_HEADER] = compute_request_digest(authorization)
+
     application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
-    application.on_response_prepare.extend((close_bypassed_connection, add_release_header, add_start_check_header))
+    application.on_response_prepare.extend(
+        (close_bypassed_connection, add_release_header, add_start_check_header, add_request_digest)
+    )
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )
