@@ -11,6 +11,7 @@ from coframe.node.dashboard.round_index import RoundIndex
 from coframe.node.dashboard.status import _summarize_last_round
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal
+from coframe.replay.explanation import explain_round
 from tests.administration.synthetic_reports import build_report
 from tests.administration.test_dashboard_statements import STATUS
 
@@ -41,3 +42,12 @@ def test_status_names_the_revision_of_a_lost_round(monkeypatch, capsys, tmp_path
 def test_dashboard_does_not_list_a_lost_round_as_skipped(tmp_path, reason, expected):
     (index := RoundIndex(tmp_path / "index")).add_report(build_skipped_report(reason))
     assert f'<td class="bad">{expected}' in Pages(index, ZERO_DIGEST, 0).render_rounds()
+
+
+@pytest.mark.parametrize(("reason", "expected_count"), [(Reason.ROUND_LOST, 0), (Reason.ROUND_ABORTED, 1)])
+def test_placeholder_record_of_a_lost_round_shows_no_conversion_and_no_revert(reason, expected_count):
+    report = build_skipped_report(reason)
+    record = replace(report.record, base_revision=1, base_weights=replace(report.record.base_weights, round_number=3))
+    explanation = explain_round(Mock(report=replace(report, record=record), attempts=[], roster=[], error_reports=[]))
+    assert [cause.kind for cause in explanation.causes] == ["conversion"] * expected_count
+    assert len(explanation.notes) == expected_count

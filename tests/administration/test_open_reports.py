@@ -7,10 +7,11 @@ from msgspec.structs import replace
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.entry_proofs import EntryIndex
-from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.errors import IntegrityError, Reason, UnavailableError
 from coframe.protocol.members import Standing
 from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Refusal, Submission, Verdict
+from coframe.site.attempt import Attempt
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.transport import PoolClient
@@ -122,3 +123,17 @@ def test_site_replays_the_round_after_an_open_round_with_a_deleted_delta(tmp_pat
             unchecked = run_replay(pool.sites["a"].store.directory, f"--threads={thread_count}")["unchecked"]
             assert "the open deltas of 1 rounds, which the pool has deleted" in unchecked
             assert "the verdicts on 2 deltas of other sites" in str(unchecked)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-site-replay-with-node-down.md")
+def test_site_replays_a_round_with_deleted_deltas_while_one_node_is_down(pool_and_report, monkeypatch):
+    send_request = Attempt.send_request
+
+    async def refuse_submissions(attempt, request):
+        if request.target.startswith("/v1/blobs/submission/1/"):
+            raise UnavailableError("cannot rebuild the submission blob: 2 of 3 nodes answered, with 0 pieces")
+        return await send_request(attempt, request)
+
+    monkeypatch.setattr(Attempt, "send_request", refuse_submissions)
+    unchecked = run_replay(pool_and_report[0].sites["a"].store.directory, "--threads=1")["unchecked"]
+    assert "the verdicts on 1 of the site's deltas, which the pool has deleted" in unchecked

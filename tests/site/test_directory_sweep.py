@@ -1,8 +1,11 @@
 """Each file of a site's directory is damaged in turn, and the daemon then runs until the end of the next round."""
 
 import asyncio
+import json
 import random
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -113,6 +116,15 @@ async def test_damaged_name_is_corrected_during_the_audit(pool, site_directory, 
     assert load_credentials(site_directory).name == credentials.name
     pool.verify_audit(2)
     pool.verify_audit(3)
+
+
+async def test_status_without_the_state_file_prints_only_json(pool, site_directory, credentials):
+    await interrupt_audit(pool, site_directory)
+    (site_directory / "state.json").unlink()
+    command = [sys.executable, "-m", "coframe", "site", "status", "-d", site_directory, "--json"]
+    result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, check=True)
+    assert json.loads(result.stdout)["name"] == credentials.name
+    assert "copy of a missing file" in result.stderr
 
 
 async def test_damaged_pool_key_is_not_attributed_to_the_state(pool, site_directory, credentials):

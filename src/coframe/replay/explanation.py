@@ -59,11 +59,12 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
     accepted = [item for item in contributions if item.reason is None]
     rotations = [item.rotation_degrees for item in accepted if item.rotation_degrees is not None]
     residuals = [item.residual for item in accepted if item.residual is not None]
+    is_lost = report.skip is not None and report.skip.reason == Reason.ROUND_LOST  # Its record is a placeholder.
     summary = RoundSummary(
         round=report.record.round_number,
         revision=report.revision.number if report.revision else None,
         base_revision=report.record.base_revision,
-        is_converted=report.record.base_weights.round_number == report.record.round_number,
+        is_converted=not is_lost and report.record.base_weights.round_number == report.record.round_number,
         skip_reason=report.skip.reason.value if report.skip else None,
         skip_message=report.skip.message if report.skip else None,
         accepted_count=len(accepted),
@@ -242,6 +243,8 @@ def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_re
 
 
 def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
+    if summary.skip_reason == Reason.ROUND_LOST:  # Its placeholder record has the base of the next round.
+        return []
     notes, record = [], report.record
     if record.base_revision == record.parent_revision and record.is_revert:
         notes.append(f"After a revert: the round started from revision {record.base_revision}, without momentum.")

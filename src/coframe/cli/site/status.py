@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.site.advice import ACCEPTED_CODE, is_damped
@@ -11,6 +12,7 @@ from coframe.site.status import RoundSummary, read_status
 
 
 def show_status(directory: Path, round_count: int, as_json: bool) -> None:
+    configure_logging()
     status = read_status(directory, round_count)
     if as_json:
         print_json(status)
