@@ -10,4 +10,4 @@
 
 **Test.** `test_one_bag_with_another_action_topic_does_not_replace_the_topic_of_most_bags` in `tests/logs/test_column_identity.py`.
 
-**Cost.** Without `action`, a site changes to another topic once that has most episodes. The recordings that are left out are named in its log.
+**Cost.** Without `action`, a site changed to another topic once that had most episodes, until a [later fix](bug-new-recordings-change-inputs.md). The recordings that are left out are named in its log.

@@ -6,8 +6,8 @@
 
 **Cause.** The pool's camera name was selected before the episodes with a stored side were considered.
 
-**Fix.** A site keeps its only camera while the recordings with the pool's are all new and have fewer transitions. If those also have the site's camera, the two are distinct, and the pool's is used.
+**Fix.** A site keeps its only camera while the recordings with the pool's are all new and have fewer transitions. If those also have the site's camera, the two are distinct, and the pool's is used. A [later fix](bug-new-recordings-change-inputs.md) removed the comparison of transitions.
 
-**Test.** `test_recordings_with_the_camera_of_the_pool_replace_that_of_a_site_only_if_they_are_not_fewer` in `tests/logs/test_column_identity.py`.
+**Test.** `test_recordings_with_the_camera_of_the_pool_do_not_replace_that_of_a_site` in `tests/logs/test_column_identity.py`.
 
 **Cost.** A site that must change at once sets `camera`, or `camera_rename` to use both.

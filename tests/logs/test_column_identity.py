@@ -1,5 +1,7 @@
 """Which stored column is read as each of the pool's, in data sets with other names, spellings or widths."""
 
+import shutil
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
@@ -8,7 +10,7 @@ import pytest
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import open_site_logs
+from coframe.site.site_logs import SiteLogs, open_site_logs
 from tests.logs.test_mixed_logs import match_site_logs, write_bag
 from tests.logs.test_rescanned_logs import build_export_stem
 from tests.logs.writers import write_lerobot_episodes
@@ -162,13 +164,62 @@ def test_one_bag_with_another_action_topic_does_not_replace_the_topic_of_most_ba
     assert (logs.episode_count, logs.actions.keys) == (2, ("/arm/commands",))
 
 
-def test_recordings_with_the_camera_of_the_pool_replace_that_of_a_site_only_if_they_are_not_fewer(tmp_path):
-    stem = fit_stem(tmp_path / "public")
-    for name, episode_count, camera, expected_camera in (
-        ("picking", 2, "cam_high", "cam_high"),
-        ("calibration", 1, "top", "cam_high"),
-        ("sorting", 1, "top", "top"),
-        ("stacking", 3, "cam_high", "top"),
+@pytest.mark.parametrize("state", [None, "observation.state"])
+def test_recordings_with_the_camera_of_the_pool_do_not_replace_that_of_a_site(tmp_path, state):
+    def select_camera(**options):
+        return build_export_stem(tmp_path, stem, **options)[0].inputs.cameras[0].removeprefix("observation.images.")
+
+    write_data_set(tmp_path / "public")
+    public_logs = open_logs(tmp_path / "public", LogOptions(frame_stride=1, state=state))
+    stem = read_public_data(public_logs, MODEL_PRESETS["small"])[1]
+    for name, episode_count, camera in (
+        ("picking", 2, "cam_high"),
+        ("calibration", 1, "top"),
+        ("sorting", 1, "top"),
+        ("stacking", 3, "top"),
     ):
         write_data_set(tmp_path / "logs" / name, episode_count=episode_count, camera=camera)
-        assert build_export_stem(tmp_path, stem)[0].inputs.cameras == (f"observation.images.{expected_camera}",)
+        assert select_camera() == "cam_high"
+    assert select_camera(camera="top") == "top"
+    write_data_set(tmp_path / "logs" / "packing", episode_count=6, camera="cam_high")
+    assert select_camera() == "top"
+
+
+def select_action_keys(directory, stem, **options):
+    with closing(SiteLogs(directory, SiteSettings(directory / "logs", logs=LogOptions(**options)), True)) as logs:
+        return logs.select_stem(stem).logs.actions.keys
+
+
+def write_first_bag(directory):
+    """Return a stem with the inputs of the bag."""
+    write_bag(directory, "picking")
+    return read_public_data(open_logs(directory, LogOptions(frame_stride=1)), MODEL_PRESETS["small"])[1]
+
+
+@pytest.mark.parametrize("joints", [("lift", "tilt"), ("lift", "tilt", "gripper")])
+@pytest.mark.parametrize("has_inputs", [True, False])
+def test_site_keeps_its_action_topic_while_recordings_have_it(tmp_path, has_inputs, joints):
+    stem = write_first_bag(tmp_path / "logs")
+    stem = stem if has_inputs else replace(stem, inputs=None)
+    assert select_action_keys(tmp_path, stem) == ("/arm/commands",)
+    for name in ("calibration", "test"):
+        write_bag(tmp_path / "logs", name, topics=("/leader/commands",), joints=joints)
+        assert select_action_keys(tmp_path, stem) == ("/arm/commands",)
+
+
+def test_site_changes_its_action_topic_once_no_recording_has_it(tmp_path):
+    stem = write_first_bag(tmp_path / "logs" / "old")
+    assert select_action_keys(tmp_path, stem) == ("/arm/commands",)
+    write_bag(tmp_path / "logs", "test", topics=("/leader/commands",))
+    shutil.rmtree(tmp_path / "logs" / "old")
+    assert select_action_keys(tmp_path, stem) == ("/leader/commands",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recordings-change-inputs.md")
+def test_site_keeps_its_action_topic_after_its_recordings_are_renamed(tmp_path):
+    stem = write_first_bag(tmp_path / "logs" / "old")
+    expected = select_action_keys(tmp_path, stem)
+    for name in ("calibration", "test"):
+        write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
+    (tmp_path / "logs" / "old").rename(tmp_path / "logs" / "archive")
+    assert select_action_keys(tmp_path, stem) == expected

@@ -340,6 +340,7 @@ class _IndexBuilder:
                 are_commands_first and not recording.has_measured_action,
                 pool_names is not None and all(map(has_expected_columns, vectors, pool_names)),
                 known_counts[inputs],
+                known_counts[inputs, recording.actions.keys] if self._options.action is None else 0,
                 counts[inputs],
                 self._describe_unmatched_scale(recording) is None,
                 has_most_common_action(recording),
@@ -361,7 +362,8 @@ class _IndexBuilder:
             get_action_counts(group.example)[group.example.actions.keys] += group.episode_count
             recording_counts[inputs := get_inputs(group.example)] += group.recording_count
             episode_counts[inputs] += group.episode_count
-            known_counts[inputs] += int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())
+            known_count = int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())
+            known_counts.update({inputs: known_count, (inputs, group.example.actions.keys): known_count})
             frame_counts[inputs] += group.count_frames()
         examples = [group.example for group in self._groups.values()]
         preferred, common = find_most_common(are_commands_first=True), find_most_common(are_commands_first=False)
@@ -406,11 +408,12 @@ class _IndexBuilder:
         if message := self._describe_unmatched_scale(reference):
             raise LogError(message)
         has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
-        has_column_choice = False
+        has_column_choice = has_action_choice = False
         for group in self._groups.values():
             example, recordings = group.example, group.describe_recordings()
             if not self._is_compatible(example, reference):
                 has_camera_choice |= example.cameras != reference.cameras
+                has_action_choice |= self._options.action is None and example.actions.keys != reference.actions.keys
                 has_column_choice |= not (
                     _has_columns(example.actions, reference.actions) and _has_columns(example.states, reference.states)
                 )
@@ -450,6 +453,7 @@ class _IndexBuilder:
             has_camera_choice,
             has_column_choice,
             incomplete_names=frozenset(self._incomplete_names),
+            has_action_choice=has_action_choice,
         )
 
     def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:

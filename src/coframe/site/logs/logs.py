@@ -98,6 +98,7 @@ class Logs:
     has_column_choice: bool = False  # Some recording is left out, and lacks one of the columns.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
     incomplete_names: frozenset[tuple[str, str]] = frozenset()  # The (kind, name) of `Recording.incomplete_columns`.
+    has_action_choice: bool = False  # `action` is not set, and a recording that is left out has other action keys.
 
     @property
     def action_width(self) -> int:

@@ -114,13 +114,12 @@ def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
     return min(medians, default=1.0)
 
 
-def _replaces_larger_camera(indexed: Logs, logs: Logs, known_ids: EpisodeKeys) -> bool:
-    """Whether `indexed` has only new episodes, and fewer transitions than `logs`, whose only camera the site uses."""
+def _replaces_known_camera(indexed: Logs, logs: Logs, known_ids: EpisodeKeys) -> bool:
+    """Whether `indexed` has only new episodes, which lack the only camera of `logs`, and the site has used that."""
     return (
         logs.options.camera is None
         and not has_several_cameras(logs.alternative_cameras)
         and logs.selected_cameras[0] not in indexed.alternative_cameras
-        and indexed.transition_count < logs.transition_count
         and bool(np.isin(logs.episodes.ids, known_ids).any())
         and not np.isin(indexed.episodes.ids, known_ids).any()
     )
@@ -148,15 +147,20 @@ class _Matcher:
             return
         try:
             indexed = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
+            if not _replaces_known_camera(indexed, logs, known_ids):
+                self.logs = indexed
+            elif options.state != logs.options.state:
+                options = msgspec.structs.replace(options, camera=None)
+                self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
-        if options.state != logs.options.state or not _replaces_larger_camera(indexed, logs, known_ids):
-            self.logs = indexed
+        if self.logs is not logs:
+            self.keep_known_inputs(known_ids)
 
-    def keep_known_camera(self, known_ids: EpisodeKeys) -> None:
-        """If neither the options nor the pool name the camera, new recordings with another one do not replace it."""
+    def keep_known_inputs(self, known_ids: EpisodeKeys) -> None:
+        """New recordings do not replace a camera or an action key that the options do not name."""
         logs = self.logs
-        if len(known_ids) and logs.options.camera is None and logs.has_camera_choice:
+        if len(known_ids) and (logs.has_action_choice or (logs.options.camera is None and logs.has_camera_choice)):
             with suppress(LogError):  # The scales match only the columns of the new recordings.
                 indexed = open_logs(
                     logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, known_ids=known_ids
@@ -165,7 +169,8 @@ class _Matcher:
                     set(indexed.actions.stored_order) <= set(logs.actions.names) <= set(indexed.actions.names)
                 )
                 if self._stem.inputs is None and has_same_action:
-                    indexed = replace(indexed, actions=logs.actions)  # Has the site's stored order.
+                    # `logs.actions` has the site's stored order.
+                    indexed = replace(indexed, actions=logs.actions._replace(keys=indexed.actions.keys))
                 if not np.isin(indexed.episodes.ids, logs.episodes.ids).all():
                     self.logs, self._known_ids = indexed, known_ids
 
@@ -381,13 +386,12 @@ def match_logs(logs: Logs, stem: Stem, known_ids: EpisodeKeys = NO_KEYS) -> Matc
     Raises MismatchError with every mismatch that has no unambiguous correction.
     """
     matcher = _Matcher(logs, stem)
+    matcher.keep_known_inputs(known_ids)
     if (inputs := stem.inputs) is None:
-        matcher.keep_known_camera(known_ids)
         matcher.match_action_width()
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
         matcher.select_pool_keys(inputs, known_ids)
-        matcher.keep_known_camera(known_ids)
         matcher.select_pool_action(inputs)
         matcher.select_pool_columns(inputs)
         if (cameras := matcher.logs.selected_cameras) != inputs.cameras:

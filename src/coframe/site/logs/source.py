@@ -62,7 +62,8 @@ class LogSource:
         thread_count: int = 1,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        known_ids = split.load_known_keys() if split is not None and logs.has_camera_choice else NO_KEYS
+        has_choice = logs.has_camera_choice or logs.has_action_choice
+        known_ids = split.load_known_keys() if split is not None and has_choice else NO_KEYS
         self.logs, self._step, self.adjustments = match_logs(logs, stem, known_ids)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
