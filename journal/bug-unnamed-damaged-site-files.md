@@ -13,12 +13,11 @@ The earlier sweep flipped bits in, and truncated, each nonempty file of a site t
 | The private key, the CA or every address in it changes | The site retried, and its log did not name the file | The log names it. The site still retries, since a revocation or an outage looks the same. |
 
 **Result.** The new sweep flips bits in, empties and deletes each file in turn, between rounds and during an audit, and runs the daemon through the next round. No case has a false answer, a second commitment or evidence.
-The pending audit is missed only for `credentials.json`, `site.toml`, `.coframe-limits.json` and `.coframe-quorum.json`, and the site names the file. Without the last three it does not know what it may disclose.
+The pending audit is missed only for `credentials.json`, and the site names the file.
 That is [an `audit_timeout`](bug-unrestorable-files-time-out-audit.md). The sweep runs on mock nodes.
 
-**Still open.** Those three files have no checksum. A limit that changes to another valid value is obeyed, and a refusal then names the limit, not the file. The operator edits `site.toml`,
-and earlier releases refuse an unknown field in the other two. No fix was tried.
+**Later fixes.** The sweep also showed that [a damaged limit was obeyed](bug-damaged-limit-is-obeyed.md), and that [unreadable settings cost the audit](bug-unreadable-settings-time-out-audit.md).
 
-**Test.** `tests/site/test_directory_sweep.py`, whose last test is expected to fail.
+**Test.** `tests/site/test_directory_sweep.py`.
 
 **Cost.** To discard a pending round, the operator must delete its directory as well as `state.json`.

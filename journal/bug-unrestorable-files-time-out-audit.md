@@ -6,7 +6,8 @@
 
 A site that restarts during its audit gets this offense if:
 
-- `credentials.json`, `site.toml` or one of the two files of its limits is damaged. The site [names it](bug-unnamed-damaged-site-files.md).
+- `credentials.json` is damaged. The site [names it](bug-unnamed-damaged-site-files.md).
+- Its settings are unreadable, and [their copy cannot be used](bug-unreadable-settings-time-out-audit.md). The site names the file.
 - Two files that it needs are lost, or damaged at the same offsets or in more than four ranges. The site names one.
 - Several segments of `tensors.bin` are damaged in that way, and training again exceeds `challenge_timeout_s` (74 CPU-seconds for `full` at 500 steps).
 

@@ -20,14 +20,21 @@ from coframe.site import connection
 from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.notices import NoticeKind, save_notice
+from coframe.site.startup import run_site
 from coframe.site.state import read_state
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import run_audited_round, start_agent
 from tests.site.test_local_faults import interrupt_audit, stop_agent
 
-# The site can neither download nor compute these files. Those of the first set also decide whether it may answer.
-AUDIT_FILE_NAMES = {"credentials.json", "site.toml", ".coframe-limits.json", ".coframe-quorum.json"}
-TRAINING_FILE_NAMES = {*AUDIT_FILE_NAMES, "state.json", "frame-anchor.safetensors", ".coframe-held-out.safetensors"}
+# The site can neither download nor compute these files. It needs those of the first set to answer an audit.
+AUDIT_FILE_NAMES = {"credentials.json"}
+TRAINING_FILE_NAMES = {
+    *AUDIT_FILE_NAMES,
+    "site.toml",
+    "state.json",
+    "frame-anchor.safetensors",
+    ".coframe-held-out.safetensors",
+}
 
 
 def flip_bits(path, generator):
@@ -35,7 +42,9 @@ def flip_bits(path, generator):
     for index in generator.sample(range(len(content)), 1 + len(content) // 1000):
         # In these files, a lower bit can give another valid address, path or limit. The later tests cover those.
         content[index] ^= (
-            0x80 if path.name in (*AUDIT_FILE_NAMES, "credentials.next.json") else 1 << generator.randrange(8)
+            0x80
+            if path.name in (*AUDIT_FILE_NAMES, "credentials.next.json", "site.toml")
+            else 1 << generator.randrange(8)
         )
     path.write_bytes(content)
 
@@ -52,7 +61,7 @@ async def run_rounds(pool, directory, round_numbers):
 
     async def run_daemon():
         try:
-            await start_agent(directory, None)
+            await run_site(directory)
         except CoframeError as error:
             events.append({"event": str(error)})
 
@@ -159,7 +168,6 @@ async def test_daemon_names_credentials_that_reach_no_node(nodes, site_directory
     await stop_agent(agent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit that is damaged to a valid value is obeyed")
 async def test_site_recovers_from_a_changed_digit_of_a_limit_or_names_its_file(pool, site_directory):
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)

@@ -42,6 +42,7 @@ from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
+from coframe.site.settings_copy import save_settings_copy
 from coframe.site.site_export import describe_revision
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
@@ -245,6 +246,8 @@ class SiteAgent:
             logger.warning("a file is missing, so the limits that site.toml omits have their defaults", path=str(path))
         self._settings = msgspec.structs.replace(self._settings, disclosure=policy)
         site.options = replace(site.options, disclosure_limits=policy)
+        network, thread_count = self._settings.network, self._settings.thread_count
+        await asyncio.to_thread(save_settings_copy, self._directory, policy, network, thread_count)
         return True
 
     async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:

@@ -21,6 +21,7 @@ from coframe.site.disclosure_policy import (
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
 from coframe.site.pool_cache import RoundTerms
+from coframe.site.settings_copy import verify_settings_files
 
 _HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change."
 
@@ -76,6 +77,7 @@ def load_settings(directory: Path) -> SiteSettings:
     """Return the defaults if there is no file. Relative paths in the file are relative to ``directory``."""
     path = directory / SETTINGS_FILE_NAME
     settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
+    verify_settings_files(directory)
     return replace(
         settings,
         disclosure=replace(settings.disclosure, **_resolve_limits(directory, settings)),

@@ -15,6 +15,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.cli.client import run_with_options
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
+from coframe.cli.site.settings import load_site_settings
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
@@ -36,6 +37,7 @@ from coframe.site.logs import LogError, LogOptions, Logs, LogSource
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.site.pool_cache import PoolCache, RoundTerms
 from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.settings_copy import save_settings_copy
 from coframe.site.site_logs import open_site_logs
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
@@ -84,7 +86,7 @@ def redeem_invitation(
             "command line"
         )
     read_state(directory)  # Refuses a state.json that is not Coframe's.
-    settings, logs = load_settings(directory), None
+    settings, logs = load_site_settings(directory, None), None
     policy = settings.disclosure
     if min_transition_count is not None:
         policy = replace(policy, min_transition_count=min_transition_count)
@@ -111,7 +113,10 @@ def redeem_invitation(
         text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
     if terms is not None:
-        config, quorum, policy = terms.config, terms.quorum, load_settings(directory).disclosure
+        settings = load_settings(directory)
+        config, quorum, policy = terms.config, terms.quorum, settings.disclosure
+        # A script can edit site.toml within the file system's clock tick in which it was created.
+        save_settings_copy(directory, policy, settings.network, settings.thread_count, records_time=False)
         with _warn_of_declined_rounds():
             check_round_disclosure(config, max(quorum, policy.min_quorum), policy)
         with _warn_of_declined_rounds():  # Separately, because a small pool often has both causes.

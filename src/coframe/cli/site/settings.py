@@ -5,9 +5,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.cli.log_options import build_log_options
+from coframe.cli.logging_setup import configure_logging
 from coframe.site.settings import SiteSettings, load_settings
 
 
 def load_site_settings(directory: Path, data: Path | None, episodes: str | None = None) -> SiteSettings:
+    configure_logging()  # A warning about a restored file must not go to standard output.
     settings = load_settings(directory)
     return replace(settings, data=data or settings.data, logs=build_log_options({"episodes": episodes}, settings.logs))
