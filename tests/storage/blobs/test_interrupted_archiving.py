@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from coframe.protocol.blobs import BlobKind
 from coframe.storage.blobs import archive as archive_module
 from coframe.storage.blobs.archive import ArchiveUnavailableError, DirectoryArchive, format_key
 from coframe.storage.blobs.directory import PieceDirectory
@@ -97,3 +98,25 @@ async def test_read_error_counts_as_damage_only_if_the_file_system_answers(root,
             await archive.read_blob(blob)
     else:
         assert await archive.read_blob(blob) == (None if fault == "bad sector" else data)
+
+
+@pytest.mark.parametrize("kind", BlobKind)
+async def test_repeated_upload_deletes_the_temporary_file_of_a_killed_one(start_cluster, root, kind):
+    pool = await start_pool(start_cluster, root, node_count=1)
+    (path := root / format_key(await pool.save_blob(SIZE, kind))).parent.mkdir(parents=True)
+    path.with_name(f".{path.name}.{0:016}.tmp").write_bytes(b"partial")
+    (unrelated_path := path.with_name(f".{0:064}.{0:016}.tmp")).touch()
+    await pool.end_round()
+    assert set(path.parent.iterdir()) == {path, unrelated_path}
+
+
+async def test_upload_succeeds_after_a_concurrent_one_has_deleted_its_temporary_file(root, monkeypatch):
+    def replace_after_other_upload(temporary_path, path):
+        path.write_bytes(data)
+        temporary_path.unlink()
+        temporary_path.rename(path)
+
+    archive, (blob, data) = DirectoryArchive(root), create_blob(SIZE)
+    monkeypatch.setattr("pathlib.Path.replace", replace_after_other_upload)
+    await archive.write_blob(blob, memoryview(data))
+    assert await archive.read_blob(blob) == data

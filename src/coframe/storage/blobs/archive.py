@@ -203,7 +203,12 @@ class DirectoryArchive(Archive):
         path = self._root / key
         for directory in (path.parents[1], path.parent):
             _create_subdirectory(directory)
-        write_file_atomically(path, data)
+        try:
+            write_file_atomically(path, data)
+        except FileNotFoundError:  # A node that has completed the same upload deletes this one's temporary file.
+            if not path.exists():
+                raise
+            fsync_directory(path.parent)
 
     def _read_file(self, key: str, size: int) -> memoryview | None:
         data = allocate_buffer(size)

@@ -73,7 +73,13 @@ class Archiver:
             blobs = self.select_share(blobs)
         for blob in blobs:
             await self._upload_blob(blob)
+        await self._delete_superseded_uploads(blobs)
         return set(blobs)
+
+    async def _delete_superseded_uploads(self, blobs: list[BlobRef]) -> None:
+        """Delete what killed uploads of ``blobs`` have left. The archive must have returned each of them intact."""
+        with suppress(RefusalError):
+            await self._archive.delete_partial_uploads(blobs)
 
     async def evict_piece(self, piece: Piece, is_read_back: bool) -> None:
         """Delete ``piece`` once this node has read its whole blob back from the archive."""
@@ -82,6 +88,7 @@ class Archiver:
                 await self._archive.confirm_blob(piece.blob)
             else:
                 await self._upload_blob(piece.blob)
+                await self._delete_superseded_uploads([piece.blob])
         await run_disk_task(self._store.directory.delete_piece, piece)
 
     async def delete_blobs(self, round_number: int, blobs: set[BlobRef]) -> None:
