@@ -1,12 +1,41 @@
+"""The files of a SQLite database are damaged while stores have it open."""
+
+import asyncio
+import os
+import subprocess
+import sys
+
 import pytest
 
-from coframe.protocol.errors import IntegrityError, UnavailableError
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.etcd.log_store import _open_database
+from coframe.protocol.errors import IntegrityError
+from coframe.storage.metadata.revision_file import has_check_request, set_check_request
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.storage.blobs.store_cluster import wait_until
 
 PAGE_SIZE = 4096
+# Another process damages the WAL index, because closing a descriptor of that file releases SQLite's POSIX locks.
+DAMAGED_INDEX_PROGRAM = """
+import asyncio, subprocess, sys
+from pathlib import Path
+from coframe.storage.metadata.revision_file import set_check_request
+from coframe.node.etcd.log_store import _open_database
+
+async def run_store(path):
+    async with _open_database(path) as store:
+        for index in range(10):
+            await store.transact({}, {f"key/{index}": bytes(5000)})
+        # Zero the later frames' page numbers, and the hash table.
+        code = "import os, sys; os.truncate(sys.argv[1], 200); os.truncate(sys.argv[1], 32768)"
+        subprocess.run([sys.executable, "-c", code, f"{path}-shm"], check=True)
+        set_check_request(path, True)
+        await store.monitor_database()
+
+asyncio.run(run_store(Path(sys.argv[1])))
+"""
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-damaged-database-keeps-node-up.md")
 async def test_damage_under_an_open_store_is_no_transient_error(tmp_path):
     create_database(path := tmp_path / "metadata.sqlite")
     store = SqliteStore(path)
@@ -18,3 +47,36 @@ async def test_damage_under_an_open_store_is_no_transient_error(tmp_path):
             await store.get("key")
     finally:
         await store.close()
+
+
+async def test_monitor_with_cached_pages_confirms_the_damage_that_another_store_has_met(tmp_path):
+    create_database(path := tmp_path / "metadata.sqlite")
+    async with _open_database(path) as supervisor_store, _open_database(path) as worker_store:
+        await supervisor_store.check_database()
+        for size in (PAGE_SIZE, path.stat().st_size):
+            os.truncate(path, size)
+        with pytest.raises(IntegrityError):
+            await worker_store.get("key")
+        with pytest.raises(IntegrityError):
+            await asyncio.wait_for(supervisor_store.monitor_database(), 60)
+
+
+async def test_monitor_continues_after_a_check_of_an_intact_database(tmp_path):
+    async def request_checks() -> None:
+        for _ in range(2):  # The monitor clears the second request only after its first check.
+            set_check_request(path, True)
+            await wait_until(lambda: not has_check_request(path))
+
+    create_database(path := tmp_path / "metadata.sqlite")
+    async with _open_database(path) as store:
+        await store.transact({}, {"key": b"value"})
+        await run_until_first(store.monitor_database(), request_checks())
+
+
+async def test_exit_for_a_damaged_wal_index_loses_no_commit(tmp_path):
+    create_database(path := tmp_path / "metadata.sqlite")
+    command = [sys.executable, "-c", DAMAGED_INDEX_PROGRAM, path]
+    assert b"IntegrityError" in (await asyncio.to_thread(subprocess.run, command, capture_output=True)).stderr
+    async with _open_database(path) as store:
+        await store.check_database()
+        assert len(await store.get_prefix("key/")) == 10

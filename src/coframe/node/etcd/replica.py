@@ -37,6 +37,7 @@ from coframe.protocol.releases import RELEASE
 from coframe.storage.files import read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
+from coframe.storage.metadata.sqlite import SqliteStore
 
 GROWTH_TIMEOUT_S = 15.0
 MISSING_DATABASE_POLL_INTERVAL_S = 5.0
@@ -226,7 +227,17 @@ class MetadataReplica:
                 Resizer(self._state, store, gateway).run(),
                 roll_out_checksums(self._state, store.backend),
                 follow_revocations(store),
+                *([self._monitor_database(store.backend)] if isinstance(store.backend, SqliteStore) else []),
             )
+
+    async def _monitor_database(self, store: SqliteStore) -> None:
+        try:
+            await store.monitor_database()
+        except IntegrityError as error:
+            raise IntegrityError(
+                f"{self._directory.database_path} is damaged: {error}. Check the disk, and start the node again. "
+                f"{RESTORE_REMEDY} if it does not start"
+            ) from error
 
     async def _finish_first_start(self, store: MetadataStore) -> None:
         directory = self._directory

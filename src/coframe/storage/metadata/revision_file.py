@@ -2,6 +2,7 @@
 
 SQLite takes a damaged frame of its write-ahead log for the log's end, and silently drops all later transactions.
 The number is written after the commit's fsync and without its own, so it never exceeds that of an intact database.
+One more byte follows once a process has met damage, and asks the supervisor to check the database.
 """
 
 import fcntl
@@ -26,6 +27,17 @@ def get_revision_path(database_path: Path) -> Path:
 
 def _encode_revision(revision: int) -> bytes:
     return _CONTENT.pack(revision, xxhash.xxh3_64_digest(revision.to_bytes(8, "little")))
+
+
+def set_check_request(database_path: Path, is_requested: bool) -> None:
+    with suppress(OSError), get_revision_path(database_path).open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([is_requested]), _CONTENT.size)
+
+
+def has_check_request(database_path: Path) -> bool:
+    with suppress(OSError):
+        return any(get_revision_path(database_path).read_bytes()[_CONTENT.size : _CONTENT.size + 1])
+    return False
 
 
 class RevisionFile:

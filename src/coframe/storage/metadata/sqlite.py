@@ -1,10 +1,11 @@
 """The metadata store of a single-node pool. All processes of the node share one database file."""
 
 import asyncio
+import atexit
 import sqlite3
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
@@ -12,7 +13,7 @@ from typing import TypeVar
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory
-from coframe.storage.metadata.revision_file import RevisionFile, get_revision_path
+from coframe.storage.metadata.revision_file import RevisionFile, get_revision_path, has_check_request, set_check_request
 from coframe.storage.metadata.store import (
     KeyRange,
     MetadataStore,
@@ -25,8 +26,10 @@ from coframe.storage.metadata.store import (
 SCHEMA_VERSION = 1
 BUSY_TIMEOUT_S = 10.0
 WATCH_POLL_INTERVAL_S = 0.01
+CHECK_REQUEST_POLL_INTERVAL_S = 1.0
 RETAINED_REVISION_COUNT = 2000
 DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError)  # SQLite's message can quote a damaged schema.
+SQLITE_IOERR_CORRUPTFS = 8458  # A read failed with EIO. The sqlite3 module lacks this name before SQLite 3.34.
 
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
@@ -40,6 +43,30 @@ COMMIT;
 """
 
 T = TypeVar("T")
+
+
+class DamagedDatabaseError(UnavailableError, IntegrityError):
+    """SQLite has read a malformed, truncated or unreadable page. A restart rebuilds a damaged WAL index."""
+
+
+def _is_damage_error(error: Exception) -> bool:
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
+    return (
+        isinstance(error, UnicodeDecodeError)
+        or code & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)  # The low byte is the primary result code.
+        or code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, SQLITE_IOERR_CORRUPTFS)
+    )
+
+
+def _prevent_final_checkpoint(path: Path) -> None:
+    """Keep a read-only connection open until the process exits, so that no writable one is the last to close.
+
+    That one would copy the WAL into the database by a WAL index that may be damaged, and then delete the intact WAL.
+    """
+    with suppress(*DATABASE_ERRORS):
+        connection = sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", check_same_thread=False, uri=True)
+        atexit.register(connection.close)
+        connection.execute("PRAGMA user_version").fetchall()  # In WAL mode, the shared lock outlasts the read.
 
 
 def create_database(path: Path) -> None:
@@ -72,10 +99,13 @@ class _Connection:
             self._connection.execute("PRAGMA synchronous = FULL")
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         except DATABASE_ERRORS as error:
+            if _is_damage_error(error):
+                set_check_request(path, True)
             raise CoframeError(f"{path} cannot be opened as the metadata database: {error}") from error
         if version != SCHEMA_VERSION:
             self._connection.close()
             raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
+        self._path = path
         self._revision_file = RevisionFile(path) if is_writer else None
         self._executor = ThreadPoolExecutor(1, "sqlite")
 
@@ -97,7 +127,11 @@ class _Connection:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, self._run_operation, operation)
         except (*DATABASE_ERRORS, OSError) as error:
-            raise UnavailableError(f"the metadata database failed: {error}") from error
+            message = f"the metadata database failed: {error}"
+            if _is_damage_error(error):
+                await asyncio.to_thread(set_check_request, self._path, True)
+                raise DamagedDatabaseError(message) from error
+            raise UnavailableError(message) from error
 
     async def close(self) -> None:
         await asyncio.get_running_loop().run_in_executor(self._executor, self._connection.close)
@@ -173,6 +207,7 @@ class SqliteStore(MetadataStore):
 
         def find_problem(connection: sqlite3.Connection) -> str | None:
             try:
+                connection.execute("PRAGMA shrink_memory")  # Cached pages would hide damage to the files.
                 if (result := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
                     return str(result)
                 actual = _read_revision(connection)
@@ -184,6 +219,20 @@ class SqliteStore(MetadataStore):
             expected = revision_file.read_revision()
         if (problem := await self._reader.run_transaction(find_problem)) is not None:
             raise IntegrityError(problem)
+
+    async def monitor_database(self) -> None:
+        """Raise ``IntegrityError`` once an operation of any process has met damage that ``check_database`` confirms."""
+        while True:
+            await asyncio.sleep(CHECK_REQUEST_POLL_INTERVAL_S)
+            if await asyncio.to_thread(has_check_request, self._path):
+                await asyncio.to_thread(set_check_request, self._path, False)
+                try:
+                    await self.check_database()
+                except IntegrityError:
+                    await asyncio.to_thread(_prevent_final_checkpoint, self._path)
+                    raise
+                except UnavailableError:
+                    continue  # The next operation that meets the damage requests another check.
 
     async def get(self, key: str) -> bytes | None:
         return await self._reader.run_transaction(lambda connection: _read_value(connection, key))
