@@ -5,6 +5,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.node.dashboard import routes
 from coframe.node.dashboard.metrics import render_metrics
@@ -43,3 +44,14 @@ async def test_refused_list_of_members_names_the_lost_report_and_the_remedy():
     context.view.state.ended_round_number = 7
     with pytest.raises(RefusalError, match=r"report of round 7 is lost.*restore a backup"):
         await read_members(context)
+
+
+@pytest.mark.parametrize("unknown_field", ["format_version", "round"])
+async def test_unknown_state_alert_fires_if_the_status_lacks_the_configuration_or_roster(monkeypatch, unknown_field):
+    status = replace(STATUS, **{"head_revision": 1, "format_version": 4, unknown_field: None})
+    monkeypatch.setattr(routes, "fetch_health", AsyncMock(return_value=HEALTH))
+    monkeypatch.setattr(routes, "fetch_routing", AsyncMock(return_value=Mock(slow_nodes=())))
+    monkeypatch.setattr(routes, "read_status", AsyncMock(return_value=status))
+    dashboard = Mock(**{"_context.runtime.settings.node_count": 1, "_counters.collect_metrics.return_value": []})
+    dashboard._has_room_for_round = AsyncMock(return_value=True)
+    assert evaluate_unknown_state_alert((await routes.Dashboard._serve_metrics(dashboard, Mock())).body)

@@ -188,9 +188,9 @@ class PoolStatus(Struct, frozen=True):
     pool: str
     head_revision: int
     head_hash: str
-    round: LiveRound | None  # None before the first round.
+    round: LiveRound | None  # None before the first round, or if its roster is lost.
     last_ended_round: RoundSummary | None
-    interval_s: float
+    interval_s: float  # 0 if the configuration is lost.
     is_paused: bool
     site_counts: dict[MemberState, int]
     nodes: list[NodeStatus]
@@ -198,7 +198,7 @@ class PoolStatus(Struct, frozen=True):
     durability: Durability
     skipped_round_count: int  # Since the head revision.
     pending_attempts: list[RefusedAttempt]  # Refused before a receipt, and in no report yet.
-    format_version: int | None = None  # Of the next round.
+    format_version: int | None = None  # Of the next round. None if the configuration is lost.
     release_counts: dict[str, int] = {}  # Of the enrolled sites.
     site_errors: SiteErrorSummary = SiteErrorSummary()  # Of the head revision, as the sites report them.
     progress_notices: list[str] = []  # Those of ``notices`` that report no fault.

@@ -192,7 +192,11 @@ class Dashboard:
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
                 status = await read_status(self._context, self._control, [])
-                self._has_room = await self._has_room_for_round(status)
+                is_roster_lost = status.round is None and status.head_revision + status.skipped_round_count > 0
+                if status.format_version is None or is_roster_lost:  # The pool's metrics would be wrong.
+                    status = None
+                else:
+                    self._has_room = await self._has_room_for_round(status)
         if health is not None and not self._has_room:
             health = replace(health, has_capacity=False)
         settings = self._context.runtime.settings

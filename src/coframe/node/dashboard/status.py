@@ -3,8 +3,8 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Awaitable, Mapping, Sequence
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -55,6 +55,8 @@ from coframe.replay.contributions import Contribution, assign_attempts, convert_
 from coframe.replay.explanation import format_names, summarize_round
 from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.clock import format_time
+
+RecordT = TypeVar("RecordT")
 
 
 class RoundActivity(NamedTuple):
@@ -151,8 +153,13 @@ def _describe_restart(durability: Durability, nodes: Sequence[NodeStatus]) -> Du
 
 async def _find_latest_report(context: ApiContext, state: RoundState) -> RoundReport | None:
     """Return None if no round has ended, or if the report is lost."""
+    return await _find_record(context.records.get_latest_report(state))
+
+
+async def _find_record(read: Awaitable[RecordT]) -> RecordT | None:
+    """Return None if a blob that ``read`` needs is lost."""
     try:
-        return await context.records.get_latest_report(state)
+        return await read
     except RefusalError as error:
         if error.reason is not Reason.NOT_FOUND and not isinstance(error, CorruptBlobError):
             raise
@@ -166,16 +173,18 @@ async def read_status(
     context.view.require_contact()
     state, attempts, live_contributions = activity or await read_round_activity(context)
     settings = await context.ledger.get_settings()
-    config = await context.records.get_config(settings.config)
+    config = await _find_record(context.records.get_config(settings.config))
     report = await _find_latest_report(context, state)
     members = await _describe_members(context, report.standings if report else {}, state)
-    policy, sites = config.rounds, [member for member in members if member.role == Role.SITE]
+    sites = [member for member in members if member.role == Role.SITE]
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
     summary = _summarize_last_round(report, ended_contributions, state) if report else None
     site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
-    notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
-    if not (round_format := get_round_format(config.version)).is_trainable:
+    notices = _list_notices(settings, config.rounds.quorum if config else 0, site_counts["active"], nodes)
+    if config is None:
+        notices.append("The pool's configuration is lost, and the rounds cannot continue without it: restore a backup.")
+    elif not (round_format := get_round_format(config.version)).is_trainable:
         notices.append(f"No new round opens: {round_format.describe_required_upgrade()}.")
     progress_notices = [
         f"Node {node.index} has not answered since the change of the nodes restarted its workers."
@@ -201,26 +210,31 @@ async def read_status(
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
     if announcement is not None:  # The sites need one node that they know.
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
-    round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
-    blobs = context.runtime.blobs
-    available_nodes = [node.index for node in nodes if node.is_available]
-    spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, get_local_bytes(config, blobs.options))
+    blobs, spare_count = context.runtime.blobs, None
+    if config is not None:
+        round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
+        available_nodes = [node.index for node in nodes if node.is_available]
+        local_bytes = get_local_bytes(config, blobs.options)
+        spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, local_bytes)
     broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
-    may_lack_records = is_report_lost or reason is not None
-    durability = assess_durability(
-        nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
-    )
+    may_lack_records = config is None or is_report_lost or reason is not None
     live_round = None
     if state.record is not None:
         contributions = ended_contributions if state.phase == "ended" else live_contributions
-        live_round = await _read_live_round(context, control, state, state.record, report, contributions)
+        live_round = await _find_record(_read_live_round(context, control, state, state.record, report, contributions))
+        if live_round is None:
+            may_lack_records = True
+            notices.append(f"The roster of round {state.round_number} is lost, so that round is not shown.")
+    durability = assess_durability(
+        nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
+    )
     return PoolStatus(
         pool=context.runtime.identity.public_key,
         head_revision=state.head.number,
         head_hash=hash_message(state.head),
         round=live_round,
         last_ended_round=summary,
-        interval_s=policy.interval_ms / 1000,
+        interval_s=config.rounds.interval_ms / 1000 if config else 0.0,
         is_paused=is_paused,
         site_counts=dict(site_counts),
         nodes=nodes,
@@ -229,7 +243,7 @@ async def read_status(
         durability=_describe_restart(durability, nodes),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
-        format_version=config.version,
+        format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors),
     )
