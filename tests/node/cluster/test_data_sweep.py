@@ -316,29 +316,37 @@ class LoadedPool(SweptPool):
 
     def _damage_files(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
         self._create_leftover_file(case.pattern)
-        inodes = {}
+        inodes, mappings = {}, self._list_mappings() if case.damage == "fail_reads" else {}
         for path in sorted(self._data_directory.glob(case.pattern)):
             if path.is_symlink() or not path.is_file():
                 continue
             with suppress(FileNotFoundError):  # The running node has deleted the file.
                 inode = os.fstat(descriptors.enter_context(path.open("rb")).fileno()).st_ino
                 if case.damage == "fail_reads":
-                    self._fail_reads(path, inode, descriptors)
+                    self._fail_reads(path, inode, mappings.get(str(path), set()), descriptors)
                 else:
                     damage_content(path, case.damage, generator)
                 inodes[path] = inode
         print(f"  damaged {len(inodes)} files")
         return inodes
 
-    def _fail_reads(self, path: Path, inode: int, descriptors: AsyncExitStack) -> None:
+    def _list_mappings(self) -> dict[str, set[psutil.Process]]:
+        """Return the processes of node 0 that map each path. Site a's audit timeout runs during this scan."""
+        mappings: dict[str, set[psutil.Process]] = {}
+        for process in list_group_processes([self.cluster.get_process_id(0)])[0]:
+            with suppress(psutil.NoSuchProcess):
+                for mapping in process.memory_maps():
+                    mappings.setdefault(mapping.path, set()).add(process)
+        return mappings
+
+    def _fail_reads(self, path: Path, inode: int, processes: set[psutil.Process], descriptors: AsyncExitStack) -> None:
         """A failed read of a mapped page raises SIGBUS. etcd maps its database, and opens other files for each read."""
         (marker := self._fault_directory / str(inode)).touch()
         descriptors.callback(marker.unlink, missing_ok=True)
-        for process in list_group_processes([self.cluster.get_process_id(0)])[0]:
+        for process in processes:
             with suppress(psutil.NoSuchProcess):
-                if any(mapping.path == str(path) for mapping in process.memory_maps()):
-                    print(f"  SIGBUS to {process.name()}")
-                    process.send_signal(signal.SIGBUS)
+                print(f"  SIGBUS to {process.name()}")
+                process.send_signal(signal.SIGBUS)
         if "member" in path.relative_to(self._data_directory).parts:
             make_unreadable(path)  # etcd is linked statically, so LD_PRELOAD does not apply to it.
 
