@@ -5,5 +5,6 @@
 - **Cause:** the guard believed three `first-start` files, although the directories' node set had the request to grow, which only a running pool accepts.
 - **Fix:** a first start needs generation 0 of the node set. Otherwise the nodes wait, and rejoin once the others announce the current one.
 - **Not fixable:** a copy of `pool/` from before the request is identical to a new pool's. It is a snapshot from before a growth, and the manual says to replace it.
-- **Test:** `tests/node/cluster/test_repeated_installation.py`.
+  In one run, such a node served an empty pool, refused the old site's key, and signed a second revision 1 once a new site was enrolled.
+- **Test:** `tests/node/cluster/test_repeated_installation.py`. The old copy is an expected failure.
 - **Cost:** none.

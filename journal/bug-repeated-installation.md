@@ -9,5 +9,7 @@
 - **Second fix:** a model that tested the first fix reinstalled a restored pool whose `data/etcd` and `data/blobs` were separate volumes, and the head fell from revision 2 to the backup's 0.
   So `data/etcd` has a copy of the marker.
 - **Not undone:** the copy overwrites a single node's `data/metadata.sqlite` itself. That node then refuses to start, because of its reports, and needs a backup.
+- **Open:** if only 0.3.0 has run a restored pool, a repeated installation on all nodes still returns it to the backup. In one run, `pool reconcile` then recovered the head, and the reports of the two later rounds were lost.
+  No fix was tried: 0.3.0 deletes the restore's ID when it reconciles, so its data looks like [a surviving machine's](bug-earlier-restore-over-changed-nodes.md), which the restore must replace. It has an expected failure.
 - **Test:** `tests/node/cluster/test_repeated_installation.py`. The tester's script passes in four variants.
 - **Cost:** two more files in `data/`.

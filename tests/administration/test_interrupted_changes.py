@@ -171,6 +171,25 @@ def test_wait_after_a_request_outlasts_a_restart_of_the_workers(tmp_path, monkey
     assert not errors
 
 
+@pytest.mark.parametrize("is_requested", [True, False])
+def test_separate_wait_retries_an_unavailable_pool_only_after_a_request(tmp_path, monkeypatch, is_requested):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch, node_count=1)
+    if is_requested:
+        nodes.add_nodes(directory, (), None, None, False, True)
+    pool.status, errors = replace(pool.status, pending_step=None), [UnavailableError("Cannot connect")]
+
+    async def handle_request(_client, *arguments):
+        if errors:
+            raise errors.pop()
+        return await pool.handle_request(*arguments)
+
+    monkeypatch.setattr(PoolClient, "request", handle_request)
+    monkeypatch.setattr(nodes, "POLL_INTERVAL_S", 0)
+    with nullcontext() if is_requested else pytest.raises(UnavailableError):
+        nodes.show_nodes(directory / "admin", True, True)
+    assert not errors
+
+
 @pytest.mark.parametrize("should_wait", [True, False])
 def test_wait_fails_if_a_single_node_has_abandoned_its_growth(tmp_path, monkeypatch, should_wait):
     pool = RecodingPool(directory := tmp_path / "pool", monkeypatch, node_count=1)

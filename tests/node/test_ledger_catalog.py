@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from coframe.node.state.ledger import RoundState
+from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX
 from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
@@ -114,6 +115,30 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
         progress = await catalog.get_progress()
     assert (progress.retention_round_count, progress.presumed_retention_round_count) == expected
     assert progress.deleted_round_count == progress.expired_round_count
+
+
+@pytest.mark.parametrize(
+    "expired_round",
+    [
+        b"6",
+        pytest.param(
+            None, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 records no expired round")
+        ),
+    ],
+)
+async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not_lost(expired_round):
+    """Three nodes with a retention of 3 have deleted 6 of 9 rounds. Then node 2 was replaced."""
+    records = {f"{RETENTION_PREFIX}{index}": value for index, value in enumerate([b"3", b"3", b"0"])}
+    metadata = AsyncMock(
+        get=AsyncMock(side_effect={EXPIRED_ROUND_KEY: expired_round}.get),
+        get_prefix=AsyncMock(side_effect=lambda prefix: dict(records) if prefix == RETENTION_PREFIX else {}),
+    )
+    blobs = Mock(peers=Mock(node_index=2, node_count=3), options=Mock(archive_url="", retention_round_count=0))
+    catalog = LedgerCatalog(metadata, blobs)
+    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+    catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
+    catalog._list_config_blobs = AsyncMock(return_value=[])
+    assert (await catalog.get_progress()).deleted_round_count == 6
 
 
 @pytest.mark.parametrize(

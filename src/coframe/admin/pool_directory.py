@@ -73,9 +73,20 @@ def list_node_directories(pool_directory: Path) -> list[NodeDirectory]:
     return [NodeDirectory(path) for path in paths if (path / SETTINGS_FILE_NAME).exists()]
 
 
-def read_target_settings(pool_directory: Path) -> list[NodeSettings]:
-    """Return the settings of the nodes that the administrator has last requested."""
-    target = read_node_set(get_node_directory(pool_directory, 0)).target
+def list_restorable_node_counts(pool_directory: Path) -> list[int]:
+    """Return the last requested count, preceded by the count before it if the request was a growth."""
+    node_set = read_node_set(get_node_directory(pool_directory, 0))
+    return sorted({node_set.smaller_count, len(node_set.target)})
+
+
+def read_target_settings(pool_directory: Path, node_count: int | None = None) -> list[NodeSettings]:
+    """Return the settings of the nodes that the administrator has last requested, or of the first ``node_count``."""
+    if node_count is not None and node_count not in (counts := list_restorable_node_counts(pool_directory)):
+        raise CoframeError(
+            f"the node count is {node_count}, expected one of {counts}: the last requested count, or the count before "
+            "that request if it was an `add-node`"
+        )
+    target = read_node_set(get_node_directory(pool_directory, 0)).target[:node_count]
     paths = (get_node_directory(pool_directory, index) for index in range(len(target)))
     return [msgspec.structs.replace(read_settings_file(path), nodes=target) for path in paths]
 

@@ -162,8 +162,13 @@ def restore_pool(
     output_directory: Path,
     on_progress: ProgressCallback | None = None,
     allows_unsigned: bool = False,
+    *,
+    node_count: int | None = None,
 ) -> BlobPlacement:
-    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
+    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``.
+
+    A first start needs every node, so ``node_count`` can omit those of the last growth, which may never have run.
+    """
     incomplete_paths = _list_incomplete_output(output_directory, pool_directory, backup.manifest.history.pool)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
@@ -177,7 +182,7 @@ def restore_pool(
             f"this pool signs its backups, but {backup.directory} has no signature, so its members and settings may "
             "have been changed; if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
-    all_settings = read_target_settings(pool_directory)
+    all_settings = read_target_settings(pool_directory, node_count)
     pool_key = SigningKey(bytes.fromhex(first_node.load_secrets().signing_key))
     encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
     members = _recover_members(backup, decrypt_checkpoint(pool_key, encrypted) if encrypted else None)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from coframe.admin import backup as backup_module
 from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_changes import add_nodes
 from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
@@ -36,6 +37,7 @@ from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
+from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
@@ -277,6 +279,65 @@ async def test_backup_of_old_disks_never_gives_a_contradictory_history(pool_path
                 assert "the head is 1." in await run_command(cluster.directory, "reconcile")
                 check_chain(history := await fetch_history(pool.administrator))
                 assert len(history.revisions) == 2
+
+
+@pytest.mark.parametrize(
+    "backup_name",
+    [
+        "after-snapshot",
+        pytest.param(
+            "before-snapshot",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the old disk continues the backup's history"
+            ),
+        ),
+    ],
+)
+async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backup_name):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await write_backup(pool.administrator, tmp_path / "before-snapshot")
+        await open_next_round(pool, 1)
+        await cluster.stop()
+        snapshot_path = shutil.copytree(pool_path / "node-0", pool_path.with_name("snapshot"))
+        cluster.start()
+        await pool.run_round(1)
+        await write_backup(pool.administrator, tmp_path / "after-snapshot")
+        await cluster.stop()
+        shutil.rmtree(pool_path / "node-0")
+        snapshot_path.rename(pool_path / "node-0")
+        cluster.start()
+        await pool.administrator.get_round()
+        async with open_metadata(cluster.get_node_directory(0)) as store:  # Round 1 gets another result.
+            await store.transact({}, {}, [START_CHECK_PREFIX])
+            await stop_pool_in_round(pool, cluster, 1)
+            await store.transact({}, {}, delete_keys=[READ_ONLY_KEY])
+        previous = Backup(tmp_path / backup_name).manifest
+        with pytest.raises(CoframeError, match="is not a prefix"):
+            await write_backup(pool.administrator, tmp_path / backup_name)
+        assert Backup(tmp_path / backup_name).manifest == previous
+
+
+async def test_restore_during_a_growth_starts_without_the_added_nodes(pool_path, tmp_path):
+    async def restore_backup(output_name: str, *options: object) -> str:
+        arguments = "restore", tmp_path / "backup", pool_path, "-o", pool_path.with_name(output_name), *options
+        return await asyncio.to_thread(invoke_command, "pool", *arguments)
+
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, tmp_path / "backup")
+            await pool.run_round(1)
+            await add_nodes(pool.administrator, pool_path)
+        assert "restore with --nodes 1" in await restore_backup("requested")
+        with pytest.raises(CoframeError, match=r"the node count is 5, expected one of \[1, 3\]"):
+            await restore_backup("restored", "--nodes", 5)
+        await restore_backup("restored", "--nodes", 1)
+        assert [path.name for path in pool_path.with_name("restored").glob("node-*")] == ["node-0"]
+        async with LocalCluster(pool_path.with_name("restored")) as cluster:
+            await report_heads(pool, "a")
+            await run_command(cluster.directory, "reconcile")
+            assert (await pool.run_round(2))[0].revision == 2
 
 
 async def test_backup_refuses_a_history_that_a_restore_would_refuse(pool, tmp_path, monkeypatch):

@@ -3,12 +3,14 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
-from coframe.admin.pool_directory import create_pool, read_target_settings
+from coframe.admin.node_changes import update_node_sets
+from coframe.admin.pool_directory import create_pool, list_node_directories
 from coframe.node import start_checks
 from coframe.node.etcd.guard import Action, MemberStatus, choose_action
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import read_node_set, save_node_set
+from coframe.node.settings import read_node_set
 from coframe.node.state.initial_records import InitialRecords
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
@@ -52,6 +54,19 @@ def test_a_report_shows_that_an_earlier_release_has_served(directory, monkeypatc
     assert directory.is_first_start == (report_round == 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the data looks like that from before the restore")
+async def test_a_reinstalled_restore_keeps_the_log_that_only_an_earlier_release_has_served(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.create_record(0, "saved", b"current")
+    directory = cluster.get_node_directory(0)
+    for path in list(directory.data_directory.rglob(directory.served_marker_path.name)):  # 0.3.0 writes none.
+        path.unlink()
+    directory.first_start_path.touch()
+    directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
+    start_checks.prepare_stored_state(directory)
+    assert not directory.is_first_start
+
+
 def test_a_replacement_before_the_first_start_is_named(directory):
     statuses = [MemberStatus("waiting", str(index), index < 2, last_epoch=0) for index in range(3)]
     action, reason = choose_action(0, read_node_set(directory.path), statuses)
@@ -76,10 +91,26 @@ def test_a_separate_etcd_volume_ends_the_first_start_of_a_reinstalled_restore(di
     assert not reinstalled.is_first_start and not reinstalled.initial_records_path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored pool needs every requested node")
-def test_a_restore_during_a_growth_starts_without_an_added_node(pool_path):
-    create_pool(pool_path, build_untrained_definition(), 3)
-    addresses = read_node_set(pool_path / "node-0").nodes
-    save_node_set(pool_path / "node-0", NodeSet.build_initial(addresses[:1]).request_target(addresses))
-    statuses = [build_waiting_status(index, None, is_first_start=True, trusts_disk=True) for index in range(2)]
-    assert Action.FOUND in list_actions([*statuses, None][: len(read_target_settings(pool_path))])
+@pytest.mark.parametrize(
+    "is_copy_current",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals that of a new pool"),
+        ),
+    ],
+)
+def test_a_minority_from_a_copy_of_the_pool_directory_founds_no_second_pool(directory, pool_path, is_copy_current):
+    old_copy_path = shutil.copytree(pool_path, pool_path.with_name("copy"))
+    initial = read_node_set(directory.path)
+    update_node_sets(pool_path, replace(initial, generation=1, target=(*initial.nodes, *ADDRESSES[3:7])))
+    nodes = list_node_directories(pool_path if is_copy_current else old_copy_path)
+    for node in nodes:
+        start_checks.prepare_stored_state(node)
+    node_set = read_node_set(nodes[0].path)
+    statuses = [
+        build_waiting_status(index, None, is_first_start=node.is_first_start, node_set=node_set)
+        for index, node in enumerate(nodes)
+    ]
+    assert list_actions(statuses, node_set) == [Action.WAIT] * 3

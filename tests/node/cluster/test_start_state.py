@@ -36,6 +36,7 @@ from coframe.storage.metadata.sqlite import SqliteStore
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
 from tests.node.cluster.test_foreign_disks import VOLUMES, delete_owner_files
+from tests.node.cluster.test_guard import ADDRESSES
 
 
 @pytest.fixture
@@ -252,7 +253,6 @@ def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkey
     assert "set this machine's clock, which shows 1970-01-02" in certificates.describe_certificate_warning(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-restore-over-changed-nodes.md")
 def test_a_node_that_an_earlier_release_restored_ignores_the_node_set_of_a_surviving_machine(directory):
     node_set = replace(read_node_set(directory.path), generation=3)
     (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
@@ -260,3 +260,32 @@ def test_a_node_that_an_earlier_release_restored_ignores_the_node_set_of_a_survi
     claim_data_directory(directory, 0)
     prepare_stored_state(directory)
     assert read_node_set(directory.path).generation == 0
+
+
+def prepare_earlier_restore(directory: NodeDirectory, node_set: NodeSet) -> NodeSet:
+    """Return the node set with which a directory of 0.3.0's restore starts if its ``nodes.json`` has ``node_set``."""
+    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
+    directory.initial_records_path.touch()
+    claim_data_directory(directory, 0)
+    prepare_stored_state(directory)
+    return read_node_set(directory.path)
+
+
+@pytest.mark.parametrize(("node_count", "target_count"), [(1, 3), (3, 1)])
+def test_a_reinstalled_restore_of_an_earlier_release_keeps_a_later_request(directory, node_count, target_count):
+    addresses = (*read_node_set(directory.path).nodes, *ADDRESSES[1:3])
+    node_set = NodeSet(5, addresses[:node_count], node_count, addresses[:target_count], 0)
+    assert prepare_earlier_restore(directory, node_set) == node_set
+
+
+def test_a_reinstalled_restore_of_an_earlier_release_keeps_the_node_set_of_data_that_has_served(directory):
+    directory.record_service()
+    node_set = replace(read_node_set(directory.path), generation=3)
+    assert prepare_earlier_restore(directory, node_set) == node_set
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-restore-over-changed-nodes.md")
+def test_a_node_that_an_earlier_release_restored_ignores_the_unfinished_removal_of_a_surviving_machine(directory):
+    addresses = (*read_node_set(directory.path).nodes, *ADDRESSES[1:3])
+    directory.etcd_state_directory.mkdir()
+    assert prepare_earlier_restore(directory, NodeSet(1, addresses, 3, addresses[:1], 0)).generation == 0

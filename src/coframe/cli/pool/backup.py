@@ -8,7 +8,7 @@ import click
 from msgspec import UNSET
 
 from coframe.admin.backup import Backup, write_backup
-from coframe.admin.pool_directory import record_signed_backups
+from coframe.admin.pool_directory import list_restorable_node_counts, record_signed_backups
 from coframe.admin.restored_pool import restore_pool
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
@@ -37,15 +37,24 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
         )
 
 
-def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path, allow_unsigned: bool) -> None:
+def restore_backup(
+    backup_directory: Path, pool_directory: Path, output_directory: Path, allow_unsigned: bool, node_count: int | None
+) -> None:
     backup = Backup(backup_directory)
     with show_progress("Copying blobs") as on_progress:
-        placement = restore_pool(backup, pool_directory, output_directory, on_progress, allow_unsigned)
+        placement = restore_pool(
+            backup, pool_directory, output_directory, on_progress, allow_unsigned, node_count=node_count
+        )
     if backup.manifest.signature is UNSET:
         click.echo("warning: the backup has no signature; check `pool members` before `pool reconcile`", err=True)
     for warning in placement.warnings:
         click.echo(f"warning: {warning}", err=True)
     click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")
     click.echo(f"The blobs take up to {max(placement.node_sizes) / 1e6:,.1f} MB on each node.")
+    if node_count is None and len(counts := list_restorable_node_counts(pool_directory)) > 1:
+        click.echo(
+            f"The first start needs all {counts[-1]} nodes. If those of the last `add-node` cannot run, restore with "
+            f"--nodes {counts[0]} instead, and start only those directories."
+        )
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
     click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(output_directory / 'admin'))}")

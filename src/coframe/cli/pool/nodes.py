@@ -119,8 +119,9 @@ async def _wait_for_change(
     client: PoolClient, credentials: Path, started: StartedNodeChange | None, pool_directory: Path | None
 ) -> tuple[NodeSetStatus, Durability | None]:
     """Raises ``CoframeError`` if blobs were lost, or if the pool ends with another node count than the requested."""
-    is_requested = started is not None  # Otherwise the pool has not answered yet, and may not be running.
     started = started or StartedNodeChange.load_record(credentials) or await _fetch_baseline(client)
+    # An accepted request restarts the workers. Without one, a pool that does not answer may not be running.
+    is_requested = started.node_count is not None
     fetch_progress, reported_step = partial(_fetch_progress, client), None
     status, durability = await (_repeat_until_available(fetch_progress) if is_requested else fetch_progress())
     started = replace(started, node_count=started.node_count or len(status.node_set.target))
@@ -198,7 +199,8 @@ def _report_retention(path: Path, *expected_counts: int) -> None:
         click.echo(
             f"warning: {path / SETTINGS_FILE_NAME} has retention_round_count = {count}, not {min(other_counts)}, which "
             "the pool directory and the running nodes do not both confirm. The longest setting applies to the whole "
-            "pool, and 0 keeps all rounds; edit the file if older rounds may be deleted.",
+            "pool, and 0 keeps all rounds; edit the file if older rounds may be deleted. If a node of a release before "
+            "0.4.0 lengthens the setting, the blobs that have already expired count as lost.",
             err=True,
         )
 

@@ -158,6 +158,7 @@ _SETUP_COMMANDS = (
         _POOL_DIRECTORY_ARGUMENT,
         _OUTPUT_DIRECTORY_OPTION,
         Option(["--allow-unsigned"], is_flag=True, help="Accept a backup from before the pool began to sign them."),
+        Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The node count before an unfinished `add-node`."),
     ),
     LazyCommand(
         "reconcile",
