@@ -395,3 +395,17 @@ def test_follow_outlasts_a_proxy_that_repeats_a_reply(
     monkeypatch.setattr(ClientState, "__init__", add_middleware)
     assert run_replay(pool.sites["a"].store.directory, "--follow", "--last-round=3")["round_count"] == 3
     assert len(requests) > 6
+
+
+def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: LivePool, auditor_directory: Path) -> None:
+    auditor, site_directory = load_credentials(auditor_directory), pool.sites["a"].store.directory
+    forged = Cosignature(auditor.identity.public_key, auditor.name, auditor.key.public_key, 3, 3, "22" * 32, 0)
+    pool.call_api(lambda client: client.put_cosignature(auditor.key.sign_message(forged)), auditor)
+    with pytest.raises(IntegrityError, match="another head"):
+        run_replay(site_directory)
+    invoke_command("site", "rotate-key", "-d", auditor_directory)
+    assert auditor.name not in run_replay(site_directory)["cosigned_rounds"]
+    with pytest.raises(IntegrityError, match="another head"):
+        run_replay(site_directory, "--auditor-key", auditor.key.public_key)
+    run_replay(auditor_directory, "--last-round=1")
+    assert run_replay(site_directory)["cosigned_rounds"][auditor.name] == 1

@@ -1,10 +1,14 @@
 """Containers, names and timing of ROS recordings."""
 
 import os
+import shutil
+import tempfile
 from math import nan
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import zstandard
 
 from coframe.model.stem import resize_frames
 from coframe.site.logs import LogError, LogOptions, open_logs
@@ -207,3 +211,35 @@ def test_corrupt_chunk_costs_only_its_own_frames(tmp_path):
     assert logs.read_frames(logs.episodes[0], 40, 60, (1, 1))[1][:, 0].tolist() == list(range(40, 60))
     with pytest.raises(LogError, match=r"run_0\.mcap: CRCValidationError"):
         logs.read_frames(logs.episodes[0], 28, 32, (1, 1))
+
+
+@pytest.mark.parametrize("interval_ms", [50, 140, 200])
+def test_short_recording_does_not_set_the_frame_rate(tmp_path, interval_ms):
+    write_mcap(tmp_path, IMAGES + TWISTS, "long")
+    images = list_images(FRAMES[30:40], period_ms=interval_ms)
+    for name in ("check", "trial"):
+        twists = [build_twist(interval_ms * index, ord(name[0]) - index) for index in range(10)]
+        write_mcap(tmp_path, images + twists, name)
+    logs = open_logs(tmp_path, LogOptions())
+    assert (logs.episode_count, logs.frame_period_s) == (3, pytest.approx(0.1))
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+def test_bag_has_no_temporary_name_while_it_is_decompressed(tmp_path, monkeypatch, has_links):
+    (logs_directory := tmp_path / "logs").mkdir()
+    (temporary_directory := tmp_path / "temporary").mkdir()
+    write_mcap(tmp_path, IMAGES + TWISTS)
+    (logs_directory / "run.mcap.zstd").write_bytes(zstandard.compress((tmp_path / "run_0.mcap").read_bytes()))
+    copy_file, listings = shutil.copyfileobj, []
+
+    def copy_and_list_files(source, target):
+        copy_file(source, target)
+        if isinstance(source, zstandard.ZstdDecompressionReader):
+            listings.append(list(temporary_directory.iterdir()))
+
+    monkeypatch.setattr(tempfile, "tempdir", str(temporary_directory))
+    monkeypatch.setattr(shutil, "copyfileobj", copy_and_list_files)
+    if not has_links:
+        monkeypatch.setattr(os, "link", Mock(side_effect=PermissionError))
+    assert open_logs(logs_directory, LogOptions()).episodes.frame_counts.tolist() == [len(FRAMES)]
+    assert listings and not any(listings) and not list(temporary_directory.iterdir())

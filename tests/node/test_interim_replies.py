@@ -12,6 +12,7 @@ from coframe.node.api import chain_routes
 from coframe.node.api.interim_replies import INTERIM_REPLY, get_interim_interval, get_queue_timeout
 from coframe.node.rate_limits import DownloadQueue
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.routing import QUEUE_TIMEOUT_HEADER, build_interim_headers
 from coframe.protocol.signatures import SigningKey
@@ -95,3 +96,17 @@ async def test_download_behind_a_reverse_proxy_outlasts_a_full_queue(monkeypatch
                 await wait_until(lambda: download.done() or len(exchanges) >= 6)
             assert await download == b"data"
     assert [exchange.status for exchange in exchanges] == [202] * (len(exchanges) - 1) + [200]
+
+
+async def test_key_that_is_revoked_while_its_download_is_queued_gets_no_blob(monkeypatch):
+    monkeypatch.setattr(chain_routes, "authorize_read", authorize_read := AsyncMock())
+    member, context = Member("auditor"), Mock(downloads=DownloadQueue())
+    context.runtime.blobs.read_blob = AsyncMock(return_value=b"data")
+    path = {"kind": "submission", "round_number": "1", "digest": "0" * 64, "size": "4"}
+    call = SimpleNamespace(request=make_mocked_request("GET", "/", match_info=path), context=context)
+    async with context.downloads.acquire_permit(member, 4):
+        download = asyncio.create_task(chain_routes.get_blob(call, member))
+        await wait_until(lambda: authorize_read.await_count)
+        authorize_read.side_effect = RefusalError(Reason.UNAUTHENTICATED, "the key was revoked")
+    with pytest.raises(RefusalError, match="revoked"):
+        await download

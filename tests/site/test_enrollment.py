@@ -95,3 +95,25 @@ def test_join_pins_the_quorum_of_the_next_round(live_pool, tmp_path, changes, ex
     invoke_command("site", "join", enroll_site(live_pool, tmp_path), "-d", tmp_path / "site")
     assert load_settings(tmp_path / "site").disclosure.min_quorum == expected
     assert json.loads(invoke_command("site", "disclosure", "-d", tmp_path / "site", "--json"))["quorum"] >= expected
+
+
+def test_repeated_join_leaves_no_unused_key(live_pool, tmp_path):
+    invitation = enroll_site(live_pool, tmp_path)
+    for _ in range(2):
+        invoke_command("site", "join", invitation, "-d", tmp_path / "site")
+    assert not (tmp_path / "site" / NEXT_CREDENTIALS_FILE_NAME).exists()
+
+
+@pytest.mark.parametrize("is_reissued", [False, True])
+def test_new_key_is_not_in_an_earlier_copy_of_the_directory(live_pool, tmp_path, is_reissued):
+    invoke_command("site", "join", enroll_site(live_pool, tmp_path), "-d", directory := tmp_path / "site")
+    current = load_credentials(directory)
+    unused = enrollment._prepare_next_credentials(directory, current.identity, current.name)  # As a failed rotation.
+    if is_reissued:
+        [entry] = live_pool.run_json_command(
+            "enroll", current.name, "--reissue", "--output-directory", tmp_path / "new"
+        )
+        invoke_command("site", "join", entry["invitation"], "-d", directory)
+    else:
+        invoke_command("site", "rotate-key", "-d", directory)
+    assert get_accepted_key(live_pool, directory) not in (current.key.public_key, unused.key.public_key)

@@ -486,3 +486,29 @@ def test_concurrent_first_exports_use_one_anchor(tmp_path, trained_model, monkey
         second.add_done_callback(lambda _: may_continue.set())
     assert np.array_equal(first.result(), compute_rotation(weights))
     assert np.array_equal(second.result(), compute_rotation(other_weights))
+
+
+@pytest.mark.parametrize("setting", ["export_path", "tuned_export_path"])
+async def test_restart_applies_changed_units_after_a_skipped_revert(pool, site_directory, tmp_path, setting):
+    def write_settings(name, variant):
+        (site_directory / "site.toml").write_text(
+            f'data = "{variant.write_logs(tmp_path / name)}"\n{setting} = "model"\n'
+            f"[logs]\n{variant.options}\n[disclosure]\nmin_transition_count = 0\n"
+        )
+
+    write_settings("before.hdf5", LogVariant(SAME_NAMES, np.eye(3), np.eye(2)))
+    pool.publish_revisions(1)
+    await run_audited_round(pool, site_directory)
+    number, agent = pool.open_round(base_revision=0).round_number, start_agent(site_directory, **{setting: None})
+    await wait_until(lambda: pool.is_audited(number) or agent.done())
+    pool.end_round(is_published=False)
+    await agent
+    expected = 0.02 * WorldModel.load(path := site_directory / "model").tensors["stem.action.scale"]
+    write_settings("after.hdf5", LogVariant(SAME_NAMES + '\naction_scale = { "*" = 0.02 }', 50 * np.eye(3), np.eye(2)))
+    content, agent = path.read_bytes(), start_agent(site_directory)
+    try:
+        await wait_until(lambda: agent.done() or path.read_bytes() != content)
+    finally:
+        agent.cancel()
+        await asyncio.wait([agent])
+    assert WorldModel.load(path).tensors["stem.action.scale"] == pytest.approx(expected)

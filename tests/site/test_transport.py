@@ -443,3 +443,21 @@ async def test_download_waits_in_a_queue_that_sends_no_interim_replies(pool, nod
     async with PoolClient(credentials, ClientOptions(retry_timeout_s=1e-6)) as client:
         client.connection.idle_timeout_s = 0.1
         assert await client.download_blob(pool.add_blob(DATA[:100])) == DATA[:100]
+
+
+async def test_client_with_one_address_leaves_a_failing_connection(nodes, credentials):
+    """Behind a TCP load balancer, only a new connection reaches another node."""
+    transports = []
+
+    async def refuse_first_connection(point, request):
+        transports.append(request.transport)
+        if point == "commitment" and request.transport is transports[0]:
+            raise UnavailableError("the node has no quorum")
+
+    nodes[0].on_point = refuse_first_connection
+    message = Commitment(1, ZERO_DIGEST, 0, credentials.name, hash_bytes(DATA), len(DATA), ZERO_DIGEST)
+    async with PoolClient(credentials.with_node_urls((nodes[0].url,))) as client:
+        sending = asyncio.create_task(client.send_commitment(credentials.key.sign_message(message)))
+        await wait_until(lambda: sending.done() or len(transports) >= 12)
+        sending.cancel()
+        assert transports[-1] is not transports[0] and sending.result().upload_offset == 0

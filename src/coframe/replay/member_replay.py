@@ -50,8 +50,8 @@ class Expectations:
         if client is not None:
             signed_cosignatures += await client.list_cosignatures()
             known_keys |= {reader.public_key for reader in await client.list_readers() if reader.role == Role.AUDITOR}
-        cosignatures = [await check_cosignature(client, history, signed) for signed in signed_cosignatures]
-        cosignatures = [cosignature for cosignature in cosignatures if cosignature.public_key in known_keys]
+        known = [signed for signed in signed_cosignatures if signed.message.public_key in known_keys]
+        cosignatures = [await check_cosignature(client, history, signed) for signed in known]
         require_auditors(summary, cosignatures, required_keys)
         return cosignatures
 

@@ -116,6 +116,14 @@ def check_export_paths(settings: SiteSettings) -> None:
         check_output_path(path, MODEL_EXPORT_SIGNATURE)
 
 
+def _holds_base_of_next_round(site: SiteClient) -> bool:
+    """Return whether the site's weights are the base of a round after its head, as after a skipped revert."""
+    if (signed := site.store.state.record) is None:
+        return False
+    record = signed.message
+    return (record.parent_revision, record.base_weights.digest) == (site.get_head().number, site.weights.digest)
+
+
 def _is_fatal(error: Exception) -> bool:
     """Return whether ``error`` ends the session with the current key."""
     return isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED
@@ -343,7 +351,8 @@ class SiteAgent:
         head = site.get_head()
         needs_export = self._settings.export_path is not None and head.number != self._exported_revision
         # A skipped round downloads no weights. Before a round has ended, the stored head may be obsolete.
-        if site.weights.digest != head.weights.digest and not (needs_export and self._has_ended_round):
+        may_download = needs_export if self._has_ended_round else _holds_base_of_next_round(site)
+        if site.weights.digest != head.weights.digest and not may_download:
             return
         needs_jobs = head.number != self._scored_revision if self._has_ended_round else self._needs_tuning
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):

@@ -142,7 +142,11 @@ class Attempt:
         return exchange
 
     def drop_unsent_bytes(self) -> None:
-        if self._transport is not None and self.upload_duration_s:
+        if self.upload_duration_s:
+            self.reset_connection()
+
+    def reset_connection(self) -> None:
+        if self._transport is not None:
             reset_connection(self._transport)
 
     def _record_transport(self, transport: asyncio.Transport) -> None:
@@ -187,8 +191,7 @@ class Attempt:
         """Refuse the reply to another request. Status 401 is exempt: a proxy may have replaced the Authorization."""
         digest = response.headers.get(REQUEST_DIGEST_HEADER, expected_digest)
         if digest != expected_digest and response.status != HTTPStatus.UNAUTHORIZED:
-            if self._transport is not None:  # Its next reply could be the one to this request.
-                reset_connection(self._transport)
+            self.reset_connection()  # Its next reply could be the one to this request.
             raise UnavailableError(
                 f"a proxy returned the reply to another request: {REQUEST_DIGEST_HEADER} is {digest[:64]!a}, "
                 f"expected {expected_digest!a}"

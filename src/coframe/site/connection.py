@@ -122,6 +122,8 @@ class Connection(ClientState):
             if await self._should_leave_node(attempt.node_index, failure, node_failure_count):
                 self.leave_node(attempt.node_index, attempt.preferred_nodes)
                 node_failure_count = 0
+                if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
+                    attempt.reset_connection()
             if failure_count > 1:
                 backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))
                 await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))

@@ -68,22 +68,29 @@ async def join_pool(
                 await save_certificate(client, directory)
             return member
 
+        has_earlier_key = current is not None and (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
         try:
             member = await redeem_invitation(_prepare_next_credentials(directory, invitation.identity, invitation.name))
         except RefusalError as error:
             if current is None or error.reason != Reason.UNAUTHENTICATED:
                 raise
             # An earlier call may have activated its key, for which the pool accepts the invitation again.
-            return await redeem_invitation(current)
+            member = await redeem_invitation(current)
+            if not has_earlier_key:  # The pool can still receive the request of an interrupted rotation.
+                (directory / NEXT_CREDENTIALS_FILE_NAME).unlink()
+            return member
         _activate_next_credentials(directory)
-    return member
+    return await rotate_key(directory, options) if has_earlier_key else member
 
 
 async def rotate_key(directory: Path, options: ClientOptions | None = None) -> Member:
-    """Replace the member's key. After an interruption, a second call completes the same rotation."""
+    """Replace the member's key. After an interruption, a second call completes the same rotation.
+
+    An earlier call's key that the pool never received is replaced in turn, since copies of the directory may have it.
+    """
     load_credentials(directory)  # Fails before a lock file is created.
     async with _lock_key_change(directory):
-        current = load_credentials(directory)
+        current, has_earlier_key = load_credentials(directory), (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
         following = _prepare_next_credentials(directory, current.identity, current.name)
         rotation = KeyRotation(current.identity.public_key, current.name, following.key.public_key)
         try:
@@ -94,7 +101,9 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
             # The current key is refused if an earlier attempt has already replaced it.
             if error.reason != Reason.UNAUTHENTICATED:
                 raise
-        return await _activate_accepted_key(directory, following, options)
+            has_earlier_key = False
+        member = await _activate_accepted_key(directory, following, options)
+    return await rotate_key(directory, options) if has_earlier_key else member
 
 
 async def complete_key_change(directory: Path, options: ClientOptions | None = None) -> bool:

@@ -88,7 +88,9 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
                 await wait_with_interim_replies(call.request, stack.enter_async_context(permit))
         except TimeoutError:
             return web.Response(status=HTTPStatus.ACCEPTED, headers={"Cache-Control": "no-store"})
-        return await _send_range(call, await blobs.read_blob(blob), MIN_DOWNLOAD_BYTES_PER_S)
+        content = await blobs.read_blob(blob)
+        await authorize_read(call.context, member, blob)  # The key may have been revoked during the wait.
+        return await _send_range(call, content, MIN_DOWNLOAD_BYTES_PER_S)
 
 
 def _is_in_use(state: RoundState, blob: BlobRef) -> bool:

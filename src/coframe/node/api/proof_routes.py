@@ -121,7 +121,8 @@ async def put_cosignature(call: Call, member: Member) -> None:
     key = COSIGNATURE_PREFIX + member.name
     while True:
         stored = await runtime.metadata.get(key)
-        if stored and decode_message(stored, Signed[Cosignature]).message.round_number > cosignature.round_number:
+        previous = decode_message(stored, Signed[Cosignature]).message if stored else cosignature
+        if previous.public_key == cosignature.public_key and previous.round_number > cosignature.round_number:
             return
         if await runtime.metadata.transact({key: stored}, {key: encode_message(signed)}):
             return

@@ -48,11 +48,13 @@ class LedgerCatalog:
         self._records = Records(self._ledger, blobs)
         self._may_evict_reports = False
 
-    async def _exchange_retention(self) -> tuple[int, int]:
+    async def _exchange_retention(self, ended_round_number: int) -> tuple[int, int]:
         """Publish this node's ``retention_round_count``, and return the longest of all nodes and the presumed one."""
         peers, values = self._blobs.peers, await self._metadata.get_prefix(RETENTION_PREFIX)
         key, value = f"{RETENTION_PREFIX}{peers.node_index}", b"%d" % self._blobs.options.retention_round_count
         if values.get(key) != value and (values or value != b"0"):
+            if previous_count := get_longest_retention(values, peers.node_count):  # 0.3.0 recorded no expired round.
+                await self._exchange_expired_round(ended_round_number - previous_count)
             with suppress(RefusalError):  # A pool whose metadata is full still needs its repair.
                 await self._metadata.transact({key: values.get(key)}, {key: value})
         values[key] = value
@@ -111,7 +113,7 @@ class LedgerCatalog:
         for number in (settings.revert_to, None if before_revert is UNSET else before_revert.best_revision):
             if number is not None and number <= state.head.number:
                 blobs_in_use.add((await self._records.get_revision(state, number)).weights)
-        retention_round_count, presumed_retention_round_count = await self._exchange_retention()
+        retention_round_count, presumed_retention_round_count = await self._exchange_retention(state.ended_round_number)
         may_evict, archive_conflict = await self._exchange_archive()
         progress = PoolProgress(
             state.round_number,

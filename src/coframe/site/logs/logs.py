@@ -127,9 +127,10 @@ class Logs:
 
     @property
     def frame_period_s(self) -> float | None:
-        """The median over the episodes that have times, or None if none has."""
-        periods = self.episodes.frame_periods_s[~np.isnan(self.episodes.frame_periods_s)]
-        return float(np.quantile(periods, 0.5, method="higher")) if len(periods) else None
+        """The upper median over the frames that have times, or None if none has."""
+        has_times = ~np.isnan(self.episodes.frame_periods_s)
+        periods, counts = self.episodes.frame_periods_s[has_times], self.episodes.frame_counts[has_times].clip(min=1)
+        return -float(np.quantile(-periods, 0.5, weights=counts, method="inverted_cdf")) if len(periods) else None
 
     @property
     def _vector_format(self) -> _VectorFormat:

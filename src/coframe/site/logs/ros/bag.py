@@ -1,8 +1,6 @@
 """The topics of a bag, and their messages in order of log time, across the consecutive files of a split bag."""
 
 import heapq
-import shutil
-import tempfile
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -13,11 +11,11 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-import zstandard
 
 from coframe.site.logs.reader import LogError, attribute_errors
 from coframe.site.logs.ros.container import BLOCK_TYPE, Blocks, Channel, Container, ContainerIndex, Times
 from coframe.site.logs.ros.decoding import decode_message
+from coframe.site.logs.ros.decompression import decompress_temporarily
 from coframe.site.logs.ros.mcap_container import McapContainer
 from coframe.site.logs.ros.ros1_container import Ros1Container
 from coframe.site.logs.ros.sqlite_container import SqliteContainer
@@ -39,11 +37,8 @@ def _open_container(path: Path, *_version: int) -> Container:
     _, container_type = get_format(path)
     if path.suffix.lower() not in (".zstd", ".zst"):
         return container_type(path)
-    # A zstd stream has no random access. The copy is unlinked once it is open, so a killed process leaves none.
-    with path.open("rb") as file, tempfile.NamedTemporaryFile(prefix="coframe-bag-") as copy:
-        shutil.copyfileobj(zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True), copy)
-        copy.flush()
-        return container_type(Path(copy.name))
+    with decompress_temporarily(path) as copy_path:  # A zstd stream has no random access.
+        return container_type(copy_path)
 
 
 def _get_container(path: Path) -> Container:

@@ -1,0 +1,32 @@
+"""A retention that is raised in the restart that upgrades a node."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from coframe.node.state.retention import RETENTION_PREFIX
+from coframe.node.workers.maintenance_worker import LedgerCatalog
+
+HAS_NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 does not record its retention")
+
+
+@pytest.mark.parametrize("retention_round_count", [0, 100])
+@pytest.mark.parametrize("release", [pytest.param("0.2.0", marks=HAS_NO_RECORD), "0.3.0"])
+async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, retention_round_count):
+    records = {f"{RETENTION_PREFIX}0": b"2"} if release == "0.3.0" else {}
+    metadata = SimpleNamespace(
+        get=AsyncMock(side_effect=records.get),
+        get_prefix=AsyncMock(
+            side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
+        ),
+        transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
+    )
+    options = Mock(archive_url="", retention_round_count=retention_round_count)
+    for ended_round_number in (9, 12):
+        catalog = LedgerCatalog(metadata, Mock(peers=Mock(node_index=0, node_count=1), options=options))
+        catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._ledger.get_state.return_value = Mock(ended_round_number=ended_round_number, record=None)
+        catalog._list_config_blobs = AsyncMock(return_value=[])
+        progress = await catalog.get_progress()
+        assert (progress.deleted_round_count, progress.expired_round_count) == (7, 0)
