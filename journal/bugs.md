@@ -79,6 +79,11 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-g 15 | fixed | [expired-open-round-fails-site-replay](bug-expired-open-round-fails-site-replay.md) | `administration/test_open_reports.py` |
 | clients-g 16 | fixed | [repeated-reply-ends-replay](bug-repeated-reply-ends-replay.md) | `administration/test_delta_access.py` |
 | clients-g leads | fixed | [anchor-creation-race](bug-anchor-creation-race.md), [export-refuses-unused-nan](bug-export-refuses-unused-nan.md), [join-and-disclosure-count-copies](bug-join-and-disclosure-count-copies.md) | `site/test_exports.py`, `site/test_inspection.py` |
+| clients-h 1 | fixed | [load-balancer-pins-failed-node](bug-load-balancer-pins-failed-node.md) | `site/test_transport.py` |
+| clients-h 2 | fixed | [rotation-reuses-unused-key](bug-rotation-reuses-unused-key.md) | `site/test_enrollment.py` |
+| clients-h 3 | fixed | [short-recording-sets-frame-rate](bug-short-recording-sets-frame-rate.md) | `logs/test_bags.py` |
+| clients-h 4 | fixed | [stale-export-after-skipped-revert](bug-stale-export-after-skipped-revert.md) | `site/test_exports.py` |
+| clients-h 5 | fixed | [stopped-site-leaves-decompressed-bag](bug-stopped-site-leaves-decompressed-bag.md) | `logs/test_bags.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -155,6 +160,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-g 5 | fixed | [full-disk-newest-log](bug-full-disk-newest-log.md) | `node/cluster/test_slow_founder.py` |
 | core-g 6 | no bug | [downgrade-of-a-majority](bug-downgrade-of-a-majority.md) | In the entry |
 | core-g leads | fixed | [trial-object-needs-deletion](bug-trial-object-needs-deletion.md), [retention-leaves-trial-objects](bug-retention-leaves-trial-objects.md), [archive-outage-counts-as-loss](bug-archive-outage-counts-as-loss.md) | `storage/blobs/test_interrupted_archiving.py` |
+| core-h 1 | fixed | [revoked-key-reads-queued-delta](bug-revoked-key-reads-queued-delta.md) | `node/test_interim_replies.py` |
+| core-h 2 | fixed | [replaced-key-cosignature-fails-replay](bug-replaced-key-cosignature-fails-replay.md) | `administration/test_delta_access.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
@@ -343,6 +350,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-g 3 | open in part | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
+| operator-h 1 | open in part | [raised-retention-reports-loss](bug-raised-retention-reports-loss.md) | `node/test_raised_retention.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
