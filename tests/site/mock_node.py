@@ -270,6 +270,8 @@ class MockNode:
         return build_reply(self.pool.get_status(number))
 
     async def _get_submission(self, request: web.Request) -> web.Response:
+        if (round_number := int(request.match_info["round"])) not in self.pool.slots:
+            return build_reply(Refusal(Reason.NOT_FOUND, f"the site has no commitment in round {round_number}"), 404)
         return build_reply(self.pool.get_status(int(request.match_info["round"])))
 
     async def _get_outcome(self, request: web.Request) -> web.Response:

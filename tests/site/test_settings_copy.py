@@ -94,7 +94,7 @@ async def run_with_invalid_settings(directory):
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-unrestorable-files-time-out-audit.md"
+                strict=True, raises=AssertionError, reason="journal/bug-unreadable-settings-time-out-audit.md"
             ),
         ),
     ],
@@ -117,6 +117,28 @@ async def test_audit_without_a_settings_file_is_not_recorded_as_declined(pool, s
     pool.verify_audit(2)
     entry = read_history(site_directory).entries[-1]
     assert (entry.round_number, entry.error_code) == (2, None)
+
+
+async def test_site_with_invalid_settings_answers_if_only_the_pool_has_the_receipt(pool, site_directory):
+    await run_audited_round(pool, site_directory)
+    pool.open_round()
+    async with open_site(site_directory) as site:
+        submission = await site.prepare_submission(await site.wait_for_round())
+        await site.pool.submit_payload(submission.commitment, submission.payload)
+    await run_with_invalid_settings(site_directory)
+    assert pool.is_audited(2)
+    pool.verify_audit(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unreadable-settings-time-out-audit.md")
+async def test_site_with_invalid_settings_answers_through_a_proxy_with_credentials(pool, nodes, site_directory):
+    await run_audited_round(pool, site_directory)
+    await interrupt_audit(pool, site_directory)
+    proxy = nodes[0].url.replace("//", "//user:secret@")
+    append_settings(site_directory, f'[network]\nproxy = "{proxy}"\n')
+    save_copy(site_directory)
+    await run_with_invalid_settings(site_directory)
+    assert pool.is_audited(2)
 
 
 async def test_site_with_invalid_settings_does_not_upload_a_pending_delta(pool, site_directory):

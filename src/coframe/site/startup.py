@@ -6,6 +6,7 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.errors import CoframeError
 from coframe.site.advice import summarize_entry
 from coframe.site.agent import MAX_ERROR_DELAY_S, SiteAgent
@@ -22,11 +23,11 @@ logger = structlog.get_logger()
 
 
 async def _answer_pending_audit(directory: Path, cause: str, finishes_round: bool = False) -> None:
-    """Answer with the limits and the proxy of the previous start. Without a stored receipt, nothing is sent."""
+    """Answer with the limits and the proxy of the previous start. A delta that the pool lacks is not sent."""
     if (copy := load_settings_copy(directory)) is None or copy.network is None:
         return
     try:
-        if (pending := read_state(directory).pending) is None or pending.receipt is None:
+        if (pending := read_state(directory).pending) is None:
             return
         logger.warning("resuming the pending audit with the previous settings", cause=cause)
         credentials = load_credentials(directory)
@@ -34,6 +35,9 @@ async def _answer_pending_audit(directory: Path, cause: str, finishes_round: boo
         options = SiteOptions(client_options, disclosure_limits=copy.disclosure)
         with closing(LogContributor(directory, SiteSettings(thread_count=copy.thread_count))) as contributor:
             async with SiteClient(directory, credentials, contributor, options) as site:
+                target = f"/v1/rounds/{pending.record.message.round_number}/submission"
+                if not (pending.receipt or (await site.pool.request("GET", target, SubmissionStatus)).receipt):
+                    raise CoframeError("the delta has no receipt, and is not sent without the present limits")
                 submission = await site.load_submission()
                 await site.answer_audit(submission, await site.submit(submission))
                 if finishes_round:  # With the default limits, the daemon could record the round as declined.
