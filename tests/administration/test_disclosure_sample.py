@@ -11,7 +11,6 @@ from tests.site.view_logs import write_view_logs
 
 
 @pytest.mark.usefixtures("fixed_secrets")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-disclosure-sample-ignores-revert.md")
 def test_sample_trains_from_the_target_of_a_pending_revert(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     def record_base_revision(contributor: LogContributor, job: TrainingJob) -> Contribution:
         base_revisions.append(job.record.base_revision)

@@ -48,6 +48,7 @@ class NextRound(Message, frozen=True):
 
     config: BlobRef
     quorum: Count
+    base_revision: Count | None = None  # The target of a revert. None stands for the head.
 
 
 class RosterEntry(Message, frozen=True):

@@ -33,7 +33,7 @@ from coframe.site.log_contributor import LogContributor
 from coframe.site.logs import LogError, LogSource
 from coframe.site.logs.episode_keys import compute_prefix_key
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
-from coframe.site.pool_cache import PoolCache, RoundTerms
+from coframe.site.pool_cache import PoolCache, RoundTerms, fetch_next_base
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import read_state
@@ -198,8 +198,8 @@ async def write_sample_submission(
         raise CoframeError("the pool has not opened a round yet, so there are no base weights to train from")
     config = (await _get_open_terms(pool, cache, status) or await cache.get_next_terms(pool)).config
     record, weights_size = replace(status.record.message, version=config.version), 4 * get_parameter_count(config.model)
-    if status.phase != "open" and (head := (await pool.get_head()).message).weights.size == weights_size:
-        record = replace(record, base_revision=head.number, base_weights=head.weights)
+    if status.phase != "open" and (base := await fetch_next_base(pool)).weights.size == weights_size:
+        record = replace(record, base_revision=base.number, base_weights=base.weights)
     if record.base_weights.size != weights_size:
         raise CoframeError("the next round has another model, so there are no base weights until it opens")
     assets = await cache.get_assets(pool, config.assets)

@@ -46,6 +46,14 @@ async def _fetch_next_round(pool: PoolClient) -> NextRound | None:
         return None
 
 
+async def fetch_next_base(pool: PoolClient) -> Revision:
+    """Return the revision that the next round starts from. A node of release 0.3.0 tells only the head."""
+    if (following := await _fetch_next_round(pool)) is not None and following.base_revision is not None:
+        for signed in await pool.list_revisions(following.base_revision, 1):
+            return signed.message
+    return (await pool.get_head()).message
+
+
 class PoolCache:
     def __init__(self) -> None:
         self._entries: OrderedDict[str, _Entry] = OrderedDict()

@@ -53,7 +53,10 @@ async def get_next_round(call: Call, caller: Member) -> NextRound:
         and not is_suspended(member, standings.get(member.name), state.round_number + 1)
         for member in members.values()
     )
-    return NextRound(settings.config, config.rounds.compute_quorum(roster_size))
+    base_revision = settings.revert_to
+    if base_revision is None and report is not None and report.get_next_history().reverts_to_best:
+        base_revision = report.best_revision
+    return NextRound(settings.config, config.rounds.compute_quorum(roster_size), base_revision)
 
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
