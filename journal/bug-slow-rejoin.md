@@ -17,5 +17,5 @@
 - **Fix:** if the database has 512 KiB or more, `node/etcd/log_padding.py` first appends entries without an effect until the members have taken that snapshot. The leader then sends the database once.
   All four runs at 8 Mbit/s then rejoined, in 35 s or 36 s, and one at 2.5 Mbit/s in 115 s.
 - **Test:** `tests/node/cluster/test_rejoin_transfer.py`. A model testing the fixes to the rejoin wrote it and the fix.
-- **Cost:** up to 1,050 empty writes, once for each cluster. The node gives them up after 30 s or an error, and then gets the log as before.
+- **Cost:** up to 1,050 empty writes, once for each cluster. The node gives them up [after a timeout](bug-interrupted-log-padding.md), and then gets the log as before.
 - **Not measured:** a pool that writes megabytes of metadata during the transfer. Those entries still follow as a log.

@@ -11,24 +11,36 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.quorum import PROBE_REQUEST
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.metadata.gateway import EtcdGateway
+from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, EtcdGateway
 
 MIN_DATABASE_BYTES = 512 << 10  # The log of a smaller database needs few heartbeats to arrive.
 TARGET_ENTRY_COUNT = SNAPSHOT_ENTRY_COUNT + 50  # etcd discards entry 1 in the background, after its first snapshot.
 CONCURRENT_WRITE_COUNT = 32
-PADDING_TIMEOUT_S = 30.0
+PADDING_TIMEOUT_S = 120.0
+IDLE_TIMEOUT_S = 3 * OPERATION_TIMEOUT_S  # A write that an election drops fails only after OPERATION_TIMEOUT_S.
+RETRY_DELAY_S = 0.5
 EMPTY_WRITE = {"success": [{"request_delete_range": PROBE_REQUEST}]}  # The key is absent, so the revision stays.
 
 
 async def pad_log(gateway: EtcdGateway) -> None:
-    """Append entries without an effect until every member has taken a snapshot. A failure only ends the padding."""
+    """Append entries without an effect until every member has taken a snapshot.
+
+    Returns early after ``PADDING_TIMEOUT_S``, or once no write has succeeded for ``IDLE_TIMEOUT_S``.
+    """
 
     async def append_entry(_: int) -> None:
-        await gateway.call_once("kv/txn", EMPTY_WRITE)
+        # Not gateway.call: its concurrent copies would overload a member that is only slow.
+        while True:
+            with suppress(UnavailableError):
+                await gateway.call_once("kv/txn", EMPTY_WRITE, IDLE_TIMEOUT_S)
+                break
+            await asyncio.sleep(RETRY_DELAY_S)
+        if not idle_timeout.expired():
+            idle_timeout.reschedule(asyncio.get_running_loop().time() + IDLE_TIMEOUT_S)
 
     with suppress(UnavailableError, TimeoutError):
-        async with asyncio.timeout(PADDING_TIMEOUT_S):
-            status = await gateway.call_once("maintenance/status", {})
-            if int(status["dbSize"]) >= MIN_DATABASE_BYTES:
+        status = await gateway.call("maintenance/status", {})
+        if int(status["dbSize"]) >= MIN_DATABASE_BYTES:
+            async with asyncio.timeout(PADDING_TIMEOUT_S), asyncio.timeout(IDLE_TIMEOUT_S) as idle_timeout:
                 indices = range(int(status["raftIndex"]), TARGET_ENTRY_COUNT)
                 await map_concurrently(append_entry, indices, CONCURRENT_WRITE_COUNT)
