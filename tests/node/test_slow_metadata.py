@@ -7,10 +7,12 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from coframe.node.state import round_view
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.site.attempt import MAX_IDLE_S
+from coframe.site.credentials import Credentials
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S
@@ -26,22 +28,45 @@ def find_etcd_process(cluster, node_index):
 
 @pytest.mark.parametrize("idle_timeout_s", [MAX_IDLE_S, OPERATION_TIMEOUT_S], ids=["default", "shorter than the stall"])
 async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path, idle_timeout_s):
+    """The site knows one node, since it would rightly leave one that CPU load has slowed.
+
+    ``tests/deterministic/test_stalled_metadata.py`` shows that a site that knows all nodes stays too.
+    """
     async with start_api_pool(tmp_path, node_count=3) as pool:
         (site,) = await pool.enroll_members("site")
-        payload, exchanges = os.urandom(PAYLOAD_SIZE), []
+        payload, exchanges, stalls = os.urandom(PAYLOAD_SIZE), [], []
         commitment = build_commitment(site, await pool.open_round(), payload)
-        async with PoolClient(site.credentials, ClientOptions(observer=exchanges.append)) as client:
+        node_index, identity = site.connection.node_index, site.credentials.identity
+        etcd = find_etcd_process(pool.cluster, node_index)
+        identity = replace(identity, node_urls=(identity.node_urls[node_index],))
+        credentials = Credentials(identity, "site", site.credentials.key)
+        async with PoolClient(credentials, ClientOptions(observer=exchanges.append)) as client:
             client.connection.idle_timeout_s = idle_timeout_s
-            etcd = find_etcd_process(pool.cluster, client.connection.node_index)
 
-            async def stall_etcd(offset):
-                if offset == 0 and len(exchanges) == 1:
+            async def wait_for_readiness():
+                await asyncio.sleep(OPERATION_TIMEOUT_S)  # By then only the pings keep the node ready.
+                while not await client.connection.monitor._send_probe(0):
+                    await asyncio.sleep(0.1)
+
+            async def end_stall():
+                try:
+                    async with asyncio.timeout(MAX_STALL_S):
+                        await asyncio.gather(
+                            wait_for_readiness(), asyncio.sleep(OPERATION_TIMEOUT_S + CONTACT_TIMEOUT_S)
+                        )
+                finally:
+                    etcd.resume()
+
+            async def stall_etcd(_offset):
+                if not stalls:
+                    exchanges.clear()
                     etcd.suspend()
-                    asyncio.get_running_loop().call_later(OPERATION_TIMEOUT_S + CONTACT_TIMEOUT_S, etcd.resume)
+                    stalls.append(asyncio.create_task(end_stall()))
 
             status = await client.submit_payload(commitment, payload, stall_etcd)
+            await stalls[0]
     assert status.receipt is not None
-    assert [(exchange.method, exchange.error) for exchange in exchanges] == [("POST", None), ("PUT", None)]
+    assert [(item.method, item.error, item.sent_bytes) for item in exchanges] == [("PUT", None, PAYLOAD_SIZE)]
 
 
 async def test_node_without_a_majority_is_not_treated_as_slow(tmp_path):

@@ -1,6 +1,8 @@
 """Builds the HTTP application: authentication, roles, limits and the translation of errors."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -46,6 +48,8 @@ ROUTES = [
     *restore_routes.ROUTES,
 ]
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
+# A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.
+ALARM_CHECK_TIMEOUT_S = 0.1
 STATUS_CODES = {
     Reason.MALFORMED_REQUEST: 400,
     Reason.INVALID_SIGNATURE: 400,
@@ -133,8 +137,10 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
     async def handle_readiness(request: web.Request) -> web.Response:
         guard.record_request(request)
         context.view.require_contact()
-        if (failure := await context.runtime.metadata.find_write_failure()) is not None:
-            raise UnavailableError(failure)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ALARM_CHECK_TIMEOUT_S):
+                if (failure := await context.runtime.metadata.find_write_failure()) is not None:
+                    raise UnavailableError(failure)
         return web.Response(text="ready\n")
 
     async def add_start_check_header(_: web.Request, response: web.StreamResponse) -> None:
