@@ -84,6 +84,9 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-h 3 | fixed | [short-recording-sets-frame-rate](bug-short-recording-sets-frame-rate.md) | `logs/test_bags.py` |
 | clients-h 4 | fixed | [stale-export-after-skipped-revert](bug-stale-export-after-skipped-revert.md) | `site/test_exports.py` |
 | clients-h 5 | fixed | [stopped-site-leaves-decompressed-bag](bug-stopped-site-leaves-decompressed-bag.md) | `logs/test_bags.py` |
+| clients-h 6 | fixed | [declining-site-tunes-on-few-transitions](bug-declining-site-tunes-on-few-transitions.md) | `site/test_revision_jobs.py` |
+| clients-h 7 | fixed | [interrupted-sample-leaves-trace](bug-interrupted-sample-leaves-trace.md) | `administration/test_disclosure_sample.py` |
+| clients-h 8 | fixed | [unusual-proxy-credentials](bug-unusual-proxy-credentials.md) | `site/test_settings.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -172,8 +175,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | dashboard 7 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
 | dashboard 8 | fixed | [late-refusal](bug-late-refusal.md), [growth-shows-errors](bug-growth-shows-errors.md), [dashboard-statements](bug-dashboard-statements.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py`, `administration/test_dashboard_growth.py`, `storage/blobs/test_margin.py`, `administration/test_dashboard_statements.py` |
 | data sweep 1 | fixed | [silent-sigbus](bug-silent-sigbus.md) | `node/test_worker_logs.py` |
-| data sweep 2 | open | [status-needs-configuration](bug-status-needs-configuration.md) | `node/cluster/test_data_sweep.py` |
-| data sweep 3 | open | [damaged-database-keeps-node-up](bug-damaged-database-keeps-node-up.md) | `storage/test_live_damage.py` |
+| data sweep 2 | fixed | [status-needs-configuration](bug-status-needs-configuration.md) | `node/cluster/test_data_sweep.py`, `administration/test_lost_records.py` |
+| data sweep 3 | fixed | [damaged-database-keeps-node-up](bug-damaged-database-keeps-node-up.md) | `storage/test_live_damage.py`, `node/cluster/test_data_sweep.py` |
 | dependencies 1 (etcd log), `previous/` lead | fixed | [unreadable-etcd-log](bug-unreadable-etcd-log.md) | `node/cluster/test_damaged_metadata.py` |
 | dependencies 2 | fixed | [silent-name-server](bug-silent-name-server.md) | `concurrency/test_name_lookups.py` |
 | dependencies 5 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
@@ -226,17 +229,24 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
 | intermittent hang on 2 cores | fixed | [tests-inherit-real-time-priority](bug-tests-inherit-real-time-priority.md) | `conftest.py`, `deployment/test_scheduling_policy.py` |
+| intermittent test of a stalled etcd | fixed | [readiness-waits-for-etcd](bug-readiness-waits-for-etcd.md) | `node/test_readiness.py`, `deterministic/test_stalled_metadata.py` |
 | intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
 | intermittent test of the download | fixed | [download-timeout-overflow](bug-download-timeout-overflow.md) | `logs/test_encoder_download.py` |
+| intermittent test of the rejoin | fixed | [interrupted-log-padding](bug-interrupted-log-padding.md) | `node/test_log_padding.py` |
 | intermittent tests under load | fixed | [intermittent-tests](bug-intermittent-tests.md) | `site/test_transport.py`, `release/test_rolling_upgrade.py` |
 | lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
 | lead: concurrent working copies | open | [concurrent-working-copies](bug-concurrent-working-copies.md) | `storage/blobs/test_round_capacity.py` |
+| lead: disclosure sample | fixed | [disclosure-sample-ignores-revert](bug-disclosure-sample-ignores-revert.md) | `administration/test_disclosure_sample.py` |
 | lead: disk gauges | fixed | [disk-gauges-ignore-capacity](bug-disk-gauges-ignore-capacity.md) | `node/test_disk_usage.py` |
 | lead: emptied volume | fixed | [false-failure-margin](bug-false-failure-margin.md) | `storage/blobs/test_margin.py`, `node/cluster/test_failure_margin.py`, `administration/test_full_node.py` |
 | lead: eviction during an upgrade | fixed | [reports-evicted-during-upgrade](bug-reports-evicted-during-upgrade.md) | `node/test_ledger_catalog.py` |
+| lead: new recordings | open in part | [new-recordings-change-inputs](bug-new-recordings-change-inputs.md) | `logs/test_column_identity.py` |
+| lead: replacement of 0.3.0 | open | [replacement-of-earlier-release-reports-loss](bug-replacement-of-earlier-release-reports-loss.md) | `node/test_ledger_catalog.py` |
+| lead: temporary archive files | fixed | [killed-upload-leaves-temporary-file](bug-killed-upload-leaves-temporary-file.md) | `storage/blobs/test_interrupted_archiving.py` |
 | lead: two records of a restored pool's last round | fixed | [outdated-member-stops-pool](bug-outdated-member-stops-pool.md) | `node/test_rollback_proof.py` |
+| lead: wait for a growth | fixed | [wait-fails-during-growth](bug-wait-fails-during-growth.md) | `administration/test_interrupted_changes.py` |
 | libaom false gaps | fixed | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | logs 1 | fixed | [bag-clock-step](bug-bag-clock-step.md) | `logs/test_bag_faults.py` |
 | logs 2 | fixed | [hdf5-external-links](bug-hdf5-external-links.md) | `logs/test_hdf5_links.py` |
@@ -347,10 +357,11 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 2 | fixed | [backup-with-lost-record-and-node-down](bug-backup-with-lost-record-and-node-down.md) | `administration/test_backup_with_node_down.py` |
-| operator-g 3 | open in part | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 3 | fixed | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py`, `node/cluster/test_backup.py` |
 | operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
 | operator-h 1 | open in part | [raised-retention-reports-loss](bug-raised-retention-reports-loss.md) | `node/test_raised_retention.py` |
+| operator-h 2 | fixed | [first-upload-errors-raise-no-alert](bug-first-upload-errors-raise-no-alert.md) | `node/test_request_counters.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
@@ -369,8 +380,12 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | restore review: replaced administrator | fixed | [trusted-disks-replaced-administrator](bug-trusted-disks-replaced-administrator.md) | `node/cluster/test_old_disks.py` |
 | restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
+| review of a lost round's page | fixed | [lost-round-shown-as-conversion](bug-lost-round-shown-as-conversion.md) | `administration/test_lost_round_status.py` |
+| review of a site's replay | fixed | [site-replay-with-node-down](bug-site-replay-with-node-down.md) | `administration/test_open_reports.py` |
+| review of a site's status | fixed | [site-status-json-has-warning](bug-site-status-json-has-warning.md) | `site/test_directory_sweep.py` |
 | review of the core groups | fixed | [unequal-core-halves](bug-unequal-core-halves.md) | `concurrency/test_core_groups.py` |
-| review of the first start | open | [earlier-restore-over-changed-nodes](bug-earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
+| review of the cosignatures | fixed | [follow-clears-unchecked-count](bug-follow-clears-unchecked-count.md) | `administration/test_delta_access.py` |
+| review of the first start | open in part | [earlier-restore-over-changed-nodes](bug-earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
@@ -432,6 +447,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | site 18, pilot 11 | fixed | [site-replay-omits-aborted-round](bug-site-replay-omits-aborted-round.md) | `administration/test_delta_access.py` |
 | site 19, pilot 15 | fixed | [python-api-raises-numpy-errors](bug-python-api-raises-numpy-errors.md) | `model/test_export.py` |
 | site directory sweep | open in part | [unnamed-damaged-site-files](bug-unnamed-damaged-site-files.md) | `site/test_directory_sweep.py` |
+| site directory sweep: limits | open in part | [damaged-limit-is-obeyed](bug-damaged-limit-is-obeyed.md) | `site/test_settings_copy.py`, `site/test_directory_sweep.py` |
+| site directory sweep: settings | open in part | [unreadable-settings-time-out-audit](bug-unreadable-settings-time-out-audit.md) | `site/test_directory_sweep.py`, `site/test_settings_copy.py` |
 | site leads (--follow batches, --auditor-key) | fixed | [auditor-never-catches-up](bug-auditor-never-catches-up.md) | `administration/test_delta_access.py` |
 | site leads (join, rotate-key) | fixed | [interrupted-key-change](bug-interrupted-key-change.md) | `site/test_enrollment.py` |
 | site review 1 | open in part | [damaged-trace-suspends-site](bug-damaged-trace-suspends-site.md) | `site/test_damaged_trace.py` |

@@ -409,3 +409,12 @@ def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: LivePool, aud
         run_replay(site_directory, "--auditor-key", auditor.key.public_key)
     run_replay(auditor_directory, "--last-round=1")
     assert run_replay(site_directory)["cosigned_rounds"][auditor.name] == 1
+
+
+def test_follow_keeps_the_unchecked_count_of_a_cosignature_of_round_1(pool: LivePool, auditor_directory: Path) -> None:
+    run_replay(auditor_directory, "--last-round=1")
+    path, key = auditor_directory / "cosignature.json", load_credentials(auditor_directory).key
+    expected = replace(read_message_file(path, Signed[Cosignature]).message, unchecked_round_count=1)  # A lost round.
+    path.write_bytes(encode_message(key.sign_message(expected)))
+    invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=1")
+    assert read_message_file(path, Signed[Cosignature]).message == expected

@@ -13,6 +13,7 @@ from tests.site.view_logs import write_view_logs
 @pytest.mark.usefixtures("fixed_secrets")
 def test_sample_trains_from_the_target_of_a_pending_revert(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     def record_base_revision(contributor: LogContributor, job: TrainingJob) -> Contribution:
+        assert not job.directory.is_relative_to(tmp_path / "sample"), "a killed command would leave its trace there"
         base_revisions.append(job.record.base_revision)
         return build_contribution(contributor, job)
 

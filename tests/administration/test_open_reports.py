@@ -125,7 +125,6 @@ def test_site_replays_the_round_after_an_open_round_with_a_deleted_delta(tmp_pat
             assert "the verdicts on 2 deltas of other sites" in str(unchecked)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-site-replay-with-node-down.md")
 def test_site_replays_a_round_with_deleted_deltas_while_one_node_is_down(pool_and_report, monkeypatch):
     send_request = Attempt.send_request
 

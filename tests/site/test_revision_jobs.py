@@ -27,3 +27,16 @@ def test_tuning_waits_for_the_transitions_that_a_start_is_loading(pool, logs_pat
         release_and_wait()
         assert source.cached_count > partial_count
         assert tuned_counts == [source.cached_count]
+
+
+def test_tuning_loads_the_transitions_of_a_site_that_has_declined_its_round(pool, logs_path, tmp_path):
+    stem, tuned_counts = decode_assets(pool.blobs[pool.config.assets.digest]).stem, []
+    with closing(LogSource(open_logs(logs_path), stem)) as source:
+
+        def record_count():
+            tuned_counts.append(source.cached_count)
+            return Mock(tuned_ratio=0.5)
+
+        model = Mock(source=source, fine_tune=record_count, encode_export=lambda *_: b"", revision=1)
+        _export_tuned(model, "pool", "revision", tmp_path / "tuned")
+        assert tuned_counts == [source.fill_cache(source.transition_count, b"all clips")]

@@ -110,6 +110,9 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
         ("user:secret@proxy:31z8", "invalid host or port"),
         ("http://user:secret/@proxy", "invalid host or port"),
         ("http://", "invalid host or port"),
+        ("http://user:secret\u20ac@proxy", "user name or password"),
+        ("http://first%3Asecond:secret@proxy", "user name or password"),
+        ("http://CORP\\user:secret word@proxy", "user name or password"),
     ],
 )
 def test_invalid_proxy_is_refused_without_showing_its_password(proxy, expected):

@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import os
 import random
-import re
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +13,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.protocol.api import PoolSettings, format_blob_target
+from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
@@ -26,8 +25,7 @@ from coframe.protocol.signatures import Signature, Signed, verify_message
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
-from coframe.site.attempt import Attempt
-from coframe.site.requests import Request
+from coframe.site.absent_blobs import is_absent_from_majority
 from coframe.site.transport import PoolClient
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -42,8 +40,6 @@ LOCK_FILE_NAME = ".backup.lock"
 # Each run hashes every record and required blob, and this many bytes of the other files of earlier runs.
 SCRUB_BYTES = 1 << 30
 MEMBER_READ_ATTEMPT_COUNT = 5
-# While a node is down, every release answers `unavailable` with this text in place of `not_found`.
-_NO_PIECE_PATTERN = re.compile(r"(\d+) of (\d+) nodes answered, with 0 pieces$")
 
 
 class BackupManifest(Message, frozen=True):
@@ -172,29 +168,6 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
     return len(saved_results) if previous.has_submissions or not has_submissions else 0
 
 
-async def _is_absent_from_majority(client: PoolClient, blob: BlobRef) -> bool:
-    """Return whether most nodes say that neither their archive nor a majority of the nodes has a piece of ``blob``.
-
-    A write reaches a majority, so such a blob was deleted or lost. One node's reply could be due to a wrong archive.
-    """
-    connection, confirming_urls = client.connection, set[str]()
-    request = Request("GET", format_blob_target(blob), range_start=blob.size - 1, receive_chunk=lambda _: None)
-
-    async def request_last_byte(attempt: Attempt) -> bool:
-        try:
-            await attempt.send_request(request)
-        except RefusalError as error:
-            if (match := _NO_PIECE_PATTERN.search(error.message)) and 2 * int(match[1]) > int(match[2]):
-                confirming_urls.add(attempt.node_url)
-                if 2 * len(confirming_urls) > len(connection.node_urls):
-                    return True
-                connection.leave_node(attempt.node_index)
-            raise
-        return False
-
-    return blob.size > 0 and await connection.run_operation(request_last_byte)
-
-
 class _BlobCopier:
     """Downloads each blob of which ``directory`` has no intact copy."""
 
@@ -224,7 +197,7 @@ class _BlobCopier:
 
     async def _is_blob_deleted(self, blob: BlobRef) -> bool:
         is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
-        return is_expired or await _is_absent_from_majority(self._client, blob)
+        return is_expired or await is_absent_from_majority(self._client, blob)
 
     async def _fetch_blob(self, blob: BlobRef) -> bytearray | None:
         """While a node is down, the download of each deleted blob would take the retry timeout, so only one does."""

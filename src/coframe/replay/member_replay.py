@@ -78,7 +78,8 @@ async def resume_replay(client: PoolClient, directory: Path, expectations: Expec
     summary = replace(summarize_history(history, 0, 0, ()), lost_rounds=())  # The earlier replay accepted them.
     await expectations.check_replay(client, history, summary)
     # The key may have been rotated, or the earlier replay may have ended before it published the file.
-    await cosign_head(client, directory, history, summary)
+    empty_summary = replace(summary, first_round=round_number + 1, round_count=0)  # This call replays no round.
+    await cosign_head(client, directory, history, empty_summary)
     return round_number
 
 

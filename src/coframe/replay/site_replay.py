@@ -1,5 +1,7 @@
 """A site's replay. It reads only its own extract of each report, unless a round has open deltas."""
 
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 from msgspec import UNSET
@@ -7,10 +9,10 @@ from msgspec import UNSET
 from coframe.formats import get_round_format
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.entry_proofs import EntryProof, SiteEntry
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
-from coframe.protocol.rounds import Receipt, RoundResult
+from coframe.protocol.rounds import Receipt, RoundResult, Submission
 from coframe.replay.history_checks import (
     check_chain,
     check_previous_update,
@@ -24,6 +26,7 @@ from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_recomp
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_header, recompute_open_round, recompute_verdicts
 from coframe.replay.verification import ReplaySummary, check_base_weights, start_useful_workers, summarize_history
+from coframe.site.absent_blobs import is_absent_from_majority
 from coframe.site.reports import describe_dropped_delta, find_quorum_defect
 from coframe.site.state import CORRUPT_HISTORY_FILE_NAME, read_history, read_state
 from coframe.site.transport import PoolClient
@@ -48,6 +51,7 @@ class SiteReplay:
         self._previous: ReportExtract | None = None
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
         self._redacted_count = self._deleted_round_count = 0
+        self._has_timed_out = False
 
     async def replay_history(
         self, recomputer: Recomputer, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None
@@ -165,17 +169,39 @@ class SiteReplay:
         """Recompute a round with open deltas. Return False if the pool has deleted one of its blobs."""
         report, is_redacted = await fetch_open_report(self._client, recomputer, history, result, extract)
         start_useful_workers(len(history.results), recomputer, report)
-        try:
-            await recompute_open_round(recomputer, report)
-        except IntegrityError as error:
-            if not is_blob_missing(error):
-                raise
+        if not await self._recompute_unless_deleted(
+            partial(recompute_open_round, recomputer, report), report.submissions
+        ):
             self._deleted_round_count += 1
             return False
         self._redacted_count += is_redacted
         if count := sum(not is_recomputable(submission) for submission in report.submissions):
             self._omissions.append(f"{count} deltas of round {result.round_number}, which the nodes failed to evaluate")
         return True
+
+    async def _recompute_unless_deleted(
+        self, recompute: Callable[[], Awaitable[object]], submissions: Sequence[Submission]
+    ) -> bool:
+        """Return False if the pool has deleted a blob of ``submissions``."""
+        if self._has_timed_out and await self._is_payload_absent(submissions):
+            return False
+        try:
+            await recompute()
+        except IntegrityError as error:
+            if not is_blob_missing(error):
+                raise
+            return False
+        except UnavailableError:  # While a node is down, no node replies `not_found`.
+            if not await self._is_payload_absent(submissions):
+                raise
+            self._has_timed_out = True
+            return False
+        return True
+
+    async def _is_payload_absent(self, submissions: Sequence[Submission]) -> bool:
+        """Retention deletes whole rounds, so the first payload stands for all."""
+        first = next(filter(is_recomputable, submissions), None)
+        return first is not None and await is_absent_from_majority(self._client, first.commitment.message.payload)
 
     def _check_counts(self, result: RoundResult, extract: ReportExtract) -> int:
         """Return the number of saved deltas. A version 1 result does not state it, so the accepted ones count."""
@@ -218,9 +244,6 @@ class SiteReplay:
     async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:
         record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {})
         computation = await recomputer.start_round(record, extract.secret, is_for_verdicts=True)
-        try:
-            await recompute_verdicts(recomputer, computation, [entry.submission])
-        except IntegrityError as error:
-            if not is_blob_missing(error):
-                raise
+        recompute = partial(recompute_verdicts, recomputer, computation, [entry.submission])
+        if not await self._recompute_unless_deleted(recompute, [entry.submission]):
             self._deleted_count += 1

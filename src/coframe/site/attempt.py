@@ -48,7 +48,7 @@ REQUEUE_DELAY_S = 0.05
 SOCKET_BUFFER_BYTES = 8 << 20  # The kernels can accept this much of an upload to a node that is paused.
 CLOCK_ADVICE = "Check this machine's clock, by which the node's certificate is not valid now."
 _CERTIFICATE_TIME_ERROR_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
-_URL_CREDENTIALS_PATTERN = re.compile(r"://[^/\s]*@")  # aiohttp's errors quote the proxy URL with its password.
+_URL_CREDENTIALS_PATTERN = re.compile(r"://[^/]*@")  # aiohttp's errors quote the proxy URL with its password.
 
 
 class ProxyLimitError(UnavailableError):

@@ -35,7 +35,7 @@ from coframe.site.logs.episode_keys import compute_prefix_key
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache, RoundTerms, fetch_next_base
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.site_logs import SiteLogs
+from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
@@ -207,8 +207,10 @@ async def write_sample_submission(
     context = derive_trace_context(record, pool.credentials.name)
     contributor = LogContributor(directory, settings)
     create_directory(output_directory, PRIVATE_DIRECTORY_MODE)
+    # The trace has the training transitions, and a killed command leaves it behind.
+    create_directory(cache_directory := directory / CACHE_DIRECTORY_NAME, PRIVATE_DIRECTORY_MODE)
     try:
-        with tempfile.TemporaryDirectory(dir=output_directory) as trace_directory:
+        with tempfile.TemporaryDirectory(prefix="sample-", dir=cache_directory) as trace_directory:
             job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
             contents = [contributor.build_contribution(job).payload]
             prover = contributor.create_prover(job.directory)

@@ -3,7 +3,7 @@
 import urllib.request
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 import msgspec
 
@@ -65,3 +65,9 @@ def _check_proxy_url(proxy: str) -> None:
         raise ConfigError("the proxy URL has an invalid host or port; percent-encode any / ? or # in its password")
     if url.scheme not in ("http", "https"):
         raise ConfigError(f"the proxy URL has scheme {url.scheme!r}, expected 'http' or 'https'")
+    user_info = unquote(url.netloc.rpartition("@")[0], errors="ignore")
+    if "\\" in url.netloc or ":" in unquote(url.username or "") or any(ord(character) > 255 for character in user_info):
+        raise ConfigError(
+            "the proxy URL has an invalid user name or password, expected only Latin-1 characters, no colon in the "
+            "name, and %5C for a backslash"
+        )

@@ -1,6 +1,7 @@
 """What the daemon does with each revision in the background: it scores it, reports the score, and fine-tunes it."""
 
 import asyncio
+import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -94,7 +95,8 @@ async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
 
 
 def _export_tuned(model: SiteModel, pool_key: str, revision_hash: str, path: Path) -> None:
-    if model.source.cached_count < DEFAULT_EXAMPLE_COUNT:  # After a start or a rescan, the buffer is still filling.
+    if model.source.cached_count < DEFAULT_EXAMPLE_COUNT:  # After a start, a rescan or a declined round.
+        model.source.start_filling(DEFAULT_EXAMPLE_COUNT, secrets.token_bytes(32))
         model.source.wait_for_refill()
     model.on_step()
     tuned = model.fine_tune()

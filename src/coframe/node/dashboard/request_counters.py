@@ -61,8 +61,9 @@ class RequestCounters:
             "coframe_http_request_duration_seconds", "Request durations, long polls included.", labels=labels
         )
         for route, row in zip(self._rows, totals.reshape(-1, _ROW_LENGTH).tolist(), strict=True):
+            is_upload = route[0] == "PUT" and route[1].startswith("/v1/rounds/")
             for status, count in zip(STATUS_LABELS, row, strict=False):
-                if count:
+                if count or (is_upload and status.startswith("5")):  # `rate()` misses the count that creates a series.
                     counts.add_metric([*route, status], count)
             if any(row):
                 bounds = [*map(str, DURATION_BOUNDS_S), "+Inf"]
