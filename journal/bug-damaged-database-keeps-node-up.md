@@ -7,6 +7,7 @@
   Only if that check fails does the node exit, with the path, the cause and the remedy.
 - **The exit must not checkpoint.** SQLite's last connection copies the WAL into the database by the WAL index, and deletes the WAL. With a damaged index, that destroyed a database that a restart would have recovered.
   The supervisor therefore keeps a read-only connection open until it has exited.
+- **The first version missed** a file of 0 bytes, which SQLite opens without an error, with schema version 0. The test on a real node then failed in 2 of 5 runs. That version number now also requests a check.
 - **Not chosen:** a periodic check. It would stop a node for a page that no request needs, while that node can still make a backup.
 - **Tests:** `tests/storage/test_live_damage.py`, and `test_single_node_exits_with_the_remedy_after_damage_to_its_open_database` in `tests/node/cluster/test_data_sweep.py`.
 - **Cost:** one read of a small file each second.

@@ -9,8 +9,8 @@ import pytest
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.log_store import _open_database
-from coframe.protocol.errors import IntegrityError
-from coframe.storage.metadata.revision_file import has_check_request, set_check_request
+from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.storage.metadata.revision_file import RevisionFile, has_check_request, set_check_request
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.storage.blobs.store_cluster import wait_until
 
@@ -59,6 +59,15 @@ async def test_monitor_with_cached_pages_confirms_the_damage_that_another_store_
             await worker_store.get("key")
         with pytest.raises(IntegrityError):
             await asyncio.wait_for(supervisor_store.monitor_database(), 60)
+
+
+def test_opening_an_empty_file_requests_a_check(tmp_path):
+    create_database(path := tmp_path / "metadata.sqlite")
+    RevisionFile(path).close()
+    os.truncate(path, 0)
+    with pytest.raises(CoframeError):
+        SqliteStore(path)
+    assert has_check_request(path)
 
 
 async def test_monitor_continues_after_a_check_of_an_intact_database(tmp_path):

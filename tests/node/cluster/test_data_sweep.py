@@ -487,3 +487,24 @@ async def test_single_node_serves_its_status_without_the_roster_of_the_open_roun
         status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
         assert any("roster of round 1 is lost" in notice for notice in status.notices)
         assert "Nothing is lost" not in status.durability.description
+
+
+async def test_single_node_exits_with_the_remedy_after_damage_to_its_open_database(pool_path):
+    def truncate_database() -> None:
+        for name in ("metadata.sqlite", "metadata.sqlite-wal"):
+            with suppress(FileNotFoundError):  # SQLite deletes the WAL of an empty database.
+                os.truncate(cluster.get_data_directory(0) / name, 0)
+
+    async def has_exited() -> bool:
+        truncate_database()  # A commit can rewrite every page from its cache.
+        return cluster.get_process_id(0) is None
+
+    async with TrainingPool(pool_path, 1, quorum=2), LocalCluster(pool_path) as cluster:
+        workers = psutil.Process(cluster.get_process_id(0)).children()
+        truncate_database()
+        with suppress(psutil.NoSuchProcess):
+            workers[0].kill()  # Its successor has no cached pages.
+        await wait_until(has_exited, RECOVERY_TIMEOUT_S)
+        log = cluster.get_log_path(0).read_text()
+        message = log.partition(f"error: {cluster.get_data_directory(0)}/metadata.sqlite is damaged: ")[2]
+        assert "coframe pool restore" in message, log

@@ -104,6 +104,8 @@ class _Connection:
             raise CoframeError(f"{path} cannot be opened as the metadata database: {error}") from error
         if version != SCHEMA_VERSION:
             self._connection.close()
+            if version == 0:  # SQLite opens a file that is truncated to 0 bytes as a new database.
+                set_check_request(path, True)
             raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
         self._path = path
         self._revision_file = RevisionFile(path) if is_writer else None
