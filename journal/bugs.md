@@ -351,14 +351,14 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-e lead: archive | fixed | [replacement-without-archive](bug-replacement-without-archive.md) | `administration/test_node_replacement.py`, `node/cluster/test_mixed_archives.py` |
 | operator-e lead: certificates | fixed | [rotation-during-move](bug-rotation-during-move.md) | `node/cluster/test_keys.py` |
 | operator-e lead: reinstatement | fixed | [trusted-disks-repeat-revocation](bug-trusted-disks-repeat-revocation.md) | `node/cluster/test_old_disks.py` |
-| operator-f 1 | fixed | [backup-of-rolled-back-pool](bug-backup-of-rolled-back-pool.md) | `node/cluster/test_backup.py` |
+| operator-f 1 | open in part | [backup-of-rolled-back-pool](bug-backup-of-rolled-back-pool.md) | `node/cluster/test_backup.py` |
 | operator-f 2 | fixed | [reconcile-ignores-unreachable-archive](bug-reconcile-ignores-unreachable-archive.md) | `node/cluster/test_backup.py` |
 | operator-f 3 | fixed | [lost-report-hides-status](bug-lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
-| operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 1 | open in part | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 2 | fixed | [backup-with-lost-record-and-node-down](bug-backup-with-lost-record-and-node-down.md) | `administration/test_backup_with_node_down.py` |
 | operator-g 3 | fixed | [replacement-before-first-start](bug-replacement-before-first-start.md), [restore-during-growth](bug-restore-during-growth.md) | `node/cluster/test_repeated_installation.py`, `node/cluster/test_backup.py` |
-| operator-g 4 | fixed | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 4 | open in part | [reinstalled-minority-founds](bug-reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
 | operator-h 1 | open in part | [raised-retention-reports-loss](bug-raised-retention-reports-loss.md) | `node/test_raised_retention.py` |
 | operator-h 2 | fixed | [first-upload-errors-raise-no-alert](bug-first-upload-errors-raise-no-alert.md) | `node/test_request_counters.py` |
