@@ -242,6 +242,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | lead: disk gauges | fixed | [disk-gauges-ignore-capacity](bug-disk-gauges-ignore-capacity.md) | `node/test_disk_usage.py` |
 | lead: emptied volume | fixed | [false-failure-margin](bug-false-failure-margin.md) | `storage/blobs/test_margin.py`, `node/cluster/test_failure_margin.py`, `administration/test_full_node.py` |
 | lead: eviction during an upgrade | fixed | [reports-evicted-during-upgrade](bug-reports-evicted-during-upgrade.md) | `node/test_ledger_catalog.py` |
+| lead: export with retention | fixed | [export-names-no-remedy](bug-export-names-no-remedy.md) | `administration/test_delta_access.py` |
 | lead: new recordings | open in part | [new-recordings-change-inputs](bug-new-recordings-change-inputs.md) | `logs/test_column_identity.py` |
 | lead: replacement of 0.3.0 | open | [replacement-of-earlier-release-reports-loss](bug-replacement-of-earlier-release-reports-loss.md) | `node/test_ledger_catalog.py` |
 | lead: temporary archive files | fixed | [killed-upload-leaves-temporary-file](bug-killed-upload-leaves-temporary-file.md) | `storage/blobs/test_interrupted_archiving.py` |

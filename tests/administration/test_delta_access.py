@@ -236,6 +236,8 @@ def test_deleted_delta_is_named_with_a_remedy(pool: LivePool, tmp_path: Path, mo
         )
         with pytest.raises(IntegrityError, match=r"round 1: site 'a': not_found: .* pass a later --first-round"):
             run_replay(pool.admin_directory)
+        with pytest.raises(RefusalError, match=r"not_found: .* deleted round 1, pass a later --first-round"):
+            pool.run_command("export", tmp_path / "bundle")
     finally:
         moved_path.rename(path)
 

@@ -12,7 +12,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
@@ -85,6 +85,16 @@ def read_bundle_blob(directory: Path, blob: BlobRef) -> Bytes:
     return _map_verified_file(get_blob_path(directory, blob), blob)
 
 
+async def _download_file(client: PoolClient, blob: BlobRef, path: Path) -> None:
+    try:
+        await client.download_file(blob, path)
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND or not blob.round_number:
+            raise
+        advice = f"if retention has deleted round {blob.round_number}, pass a later --first-round"
+        raise RefusalError(error.reason, f"{error.message}; {advice}") from error
+
+
 async def export_bundle(
     client: PoolClient,
     directory: Path,
@@ -115,7 +125,7 @@ async def export_bundle(
         if path not in saved_paths:
             saved_paths.add(path)
             if not await asyncio.to_thread(_reuse_local_copy, blob, path, link_sources.get(blob.digest, [])):
-                await client.download_file(blob, path)
+                await _download_file(client, blob, path)
 
     async def save_message(blob: BlobRef, message_type: type[T]) -> T:
         await save_blob(blob)
