@@ -73,9 +73,9 @@ The failures on a single node:
 | Restarted | Case | Result |
 |---|---|---|
 | None | `metadata.sqlite-shm fail_reads` | The silent `SIGBUS`, now fixed |
-| None | `metadata.sqlite-shm truncate_file`, `metadata.sqlite-wal fail_reads` | **Open.** The node stayed up, logged `database disk image is malformed`, and served no status. No fix and no restart was tried. |
-| None | `metadata.sqlite-wal truncate_file` | **Open.** It timed out too. Its node's log was not examined. |
-| One | `blobs/pieces-v1/record/0/*`, all three damages | **Open.** The [status is refused](bug-status-needs-configuration.md) instead of counting the loss. |
+| None | `metadata.sqlite-shm truncate_file`, `metadata.sqlite-wal fail_reads` | The node [stayed up](bug-damaged-database-keeps-node-up.md), logged `database disk image is malformed`, and served no status. Now fixed. |
+| None | `metadata.sqlite-wal truncate_file` | It timed out too. Its node's log was not examined. It passes with that fix. |
+| One | `blobs/pieces-v1/record/0/*`, all three damages | The [status was refused](bug-status-needs-configuration.md) instead of counting the loss. Now fixed. |
 
 These are all 3-node cases that started. No other has a result in this run. Each failure is the timeout of 180 s.
 
@@ -94,6 +94,37 @@ These are all 3-node cases that started. No other has a result in this run. Each
 | 4a403c8 | Those four, and `etcd/served fail_reads` without a restart | 5 of 5 recovered, and the pools replayed. These were new pools, two at a time, which suggests but does not prove that CPU contention caused the timeouts. The other eight cases of `etcd/served` have not run. |
 
 A second model read 5d973c1, which added `LoadedPool`. The short form keeps its cases, seed, timeouts, assertions and final replay, and still fails at the first exception.
+
+#### A single node after both fixes, with seed 3
+
+These runs shared four cores with the 3-node shards below and with other tests, at a machine load of 100 to 220.
+
+| Commit | Restarted | Selection | Cases | Recovered | Reported the cause | Failed |
+|---|---|---|---|---|---|---|
+| b9174d8 with the fixes | None, one | `^metadata\|record/0`, which has all earlier failures | 30 | 17 | 13 | 0 |
+| 56cc835 | None | All | 63 | 48 | 14 | 1 |
+| 56cc835 | One | All | 63 | 46 | 17 | 0 |
+
+In the failure, `metadata.sqlite-shm fail_reads`, the node did not recover in its restart after `SIGBUS`. Its log was not kept.
+Three cases earlier, the same pool had survived `metadata.sqlite truncate_file`, and it had not restarted since.
+Those two cases alone reproduced the failure in 3 of 3 pools of six rounds, and in 0 of 2 pools of one round. In all three, the start found a damaged page and named the remedy, as it must.
+**The sweep is wrong here, and is not corrected:** it requires a recovery of a pool that still has an earlier case's damage.
+
+#### Three nodes in shards, with seed 3
+
+On b9174d8, three shards each took every third of the 279 cases, and were stopped before their end.
+
+| Restarted | Cases | Recovered | Failed | Interrupted | Not started |
+|---|---|---|---|---|---|
+| None | 93 | 30 | 1 | 0 | 62 |
+| One | 93 | 51 | 0 | 1 | 41 |
+| All | 93 | 28 | 0 | 2 | 63 |
+
+Each recovered case replayed its round. The three interrupted pools and the failed one had no final replay.
+
+In the failure, `blobs/pieces-v1/revision/*/* fail_reads` in round 23, site a got `audit_timeout`. The nodes' logs were not kept.
+The sweep resumes that site only after the damage, and scanned the node's memory mappings once for each of the 45 files. The site's next request completed about 93 s later; the timeout is 60 s.
+Since 56cc835 the sweep scans once for each case. The case then ran once, alone, in round 23 of a new pool, and recovered in 25 s.
 
 ## 2,000 rounds
 
