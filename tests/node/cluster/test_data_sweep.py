@@ -454,6 +454,8 @@ async def test_one_damaged_file_changes_no_signed_message(pool_path, library_pat
                     print(f"  failed in {directory}: {traceback.format_exc()}")
                     failed_cases.append(case)
                     is_recovered = False
+                if case.pattern.startswith("metadata.sqlite") and restarted_nodes == "none":
+                    break  # A single node can run with damage that only its next start finds.
             if node_count > 1 and is_recovered:
                 await replay_pool(pool.pool.administrator, 1)
         if case not in failed_cases:
