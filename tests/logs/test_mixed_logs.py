@@ -1,5 +1,6 @@
 """Trees whose recordings differ in their cameras, actions or units."""
 
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 
 from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
+from coframe.site.logs import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.logs.episode_units import find_unit_mismatches
 from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
 from tests.logs.test_recording_selection import write_aloha
@@ -159,3 +160,22 @@ def test_unreadable_file_of_a_selected_episode_excludes_no_other(tmp_path):
     assert damaged.path in logs.unreadable[0] and f"no readable episode {damaged.name}" in logs.findings.missing[-1]
     with pytest.raises(LogError, match="a file that may hold it is unreadable"):
         open_logs(tmp_path, LogOptions(episodes=(damaged.name,)))
+
+
+@pytest.mark.parametrize(("interval_ms", "frame_stride"), [(67, None), (140, None), (25, 1)])
+def test_long_recording_at_a_refused_frame_rate_does_not_stop_a_site(tmp_path, stem, interval_ms, frame_stride):
+    generator = np.random.default_rng(1)
+    frames = generator.integers(1, 256, (130, 4, 4, 3), np.uint8)
+    commands = [
+        build_joint_state(interval_ms * index, {"lift": lift, "tilt": tilt}, "/arm/commands")
+        for index, (lift, tilt) in enumerate(generator.uniform(-1, 1, (130, 2)))
+    ]
+    write_mcap(tmp_path / "long", list_images(frames, POOL_CAMERA, period_ms=interval_ms) + commands)
+    with pytest.raises(LogError, match="frames at the logs'"):
+        match_site_logs(tmp_path, stem, frame_stride=frame_stride)
+    for name in ("a", "b"):
+        write_bag(tmp_path, name)
+    logs, step, _ = match_site_logs(tmp_path, stem, frame_stride=frame_stride)
+    assert (logs.episode_count, step.duration_s) == (3 if frame_stride else 2, pytest.approx(0.1))
+    with closing(LogSource(open_logs(tmp_path, LogOptions(frame_stride=frame_stride)), stem)) as source:
+        assert source.frame_stride == 1

@@ -300,7 +300,17 @@ class _Matcher:
         self.adjustments.append(f"the pool publishes no action names, so it reads ({names}) by position")
 
     def choose_step(self) -> Step:
-        period_s, stride = self.logs.frame_period_s, self.logs.options.frame_stride
+        """Use the median frame period over the frames, or that over the episodes if the former is a mismatch."""
+        mismatch_count = len(self.mismatches)
+        step = self._match_frame_period(self.logs.frame_period_s)
+        if self.logs.frame_period_s is None or len(self.mismatches) == mismatch_count:
+            return step
+        period_s = float(np.nanquantile(self.logs.episodes.frame_periods_s, 0.5, method="higher"))
+        del self.mismatches[mismatch_count:]
+        return self._match_frame_period(period_s)
+
+    def _match_frame_period(self, period_s: float | None) -> Step:
+        stride = self.logs.options.frame_stride
         duration_s = self._stem.inputs.step_duration_s if self._stem.inputs else None
         if duration_s is None:
             step = Step.from_stride(stride or self._stem.frame_stride, period_s)

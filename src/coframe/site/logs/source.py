@@ -102,8 +102,9 @@ class LogSource:
 
     @property
     def frame_stride(self) -> int:
-        """The frames of one model step, at the logs' median frame rate."""
-        return int(self._step.compute_strides(np.array([self.logs.frame_period_s or np.nan]))[0])
+        """The frames of one model step: the option `frame_stride`, or their count at the logs' median frame rate."""
+        [median_stride] = self._step.compute_strides(np.array([self.logs.frame_period_s or np.nan]))
+        return self.logs.options.frame_stride or int(median_stride)
 
     @property
     def held_out_episode_count(self) -> int:
