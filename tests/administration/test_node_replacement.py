@@ -15,9 +15,10 @@ from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses, serve_supervisor_api
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import build_address, read_settings_file, save_settings
-from coframe.protocol.errors import CoframeError
-from coframe.protocol.nodes import NodeStorage
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.nodes import NodeSet, NodeStorage
 from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
+from coframe.site.transport import PoolClient
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.status import build_unchecked_status
 from tests.administration.test_interrupted_changes import RecodingPool
@@ -121,3 +122,66 @@ def test_replacement_names_an_archive_that_no_node_has_confirmed(tmp_path, monke
     pool.storage = pool.storage if is_running else None
     nodes.replace_node(directory, 1, tmp_path / "new", None, None)
     assert ("archive_url = '', which no running node has confirmed" in capsys.readouterr().err) != is_running
+
+
+def request_change(directory, monkeypatch, change: str, has_api: bool = False) -> NodeSet:
+    """Create a pool of three nodes, and return its node set with a pending move or removal of node 2."""
+    pool = RecodingPool(directory, monkeypatch, 3)
+    addresses = pool.status.node_set.nodes
+    target = (*addresses[:2], build_address("127.0.0.1", 1)) if change == "move" else addresses[:1]
+    node_set = pool.status.node_set.request_target(target)
+    pool.status, pool.storage = replace(pool.status, node_set=node_set), None
+    node_changes.update_node_sets(directory, node_set)
+    if not has_api:
+        monkeypatch.setattr(PoolClient, "request", AsyncMock(side_effect=UnavailableError("no node answers")))
+    return node_set
+
+
+def set_supervisor_reply(monkeypatch, status: MemberStatus | None) -> None:
+    """Node 0 replies with ``status``, unless it is None. The other nodes are unreachable."""
+    replies = [status or OSError(), OSError(), OSError()]
+    monkeypatch.setattr(supervisor_api, "fetch_replies", AsyncMock(return_value=replies))
+
+
+@pytest.mark.parametrize("has_host", [False, True])
+@pytest.mark.parametrize("change", ["move", "remove"])
+def test_replacement_during_a_pending_change_has_the_awaited_address(tmp_path, monkeypatch, change, has_host):
+    node_set = request_change(directory := tmp_path / "pool", monkeypatch, change)
+    set_supervisor_reply(monkeypatch, None if has_host else MemberStatus("waiting", "a", node_set=node_set))
+    address = node_set.nodes[2]
+    nodes.replace_node(directory, 2, tmp_path / "new", f"{address.host}:{address.api_port}" if has_host else None, None)
+    assert read_settings_file(tmp_path / "new").address == address
+
+
+@pytest.mark.parametrize("state", ["unreachable", "quorum", "complete"])
+@pytest.mark.parametrize("change", ["move", "remove"])
+def test_previous_address_is_only_suggested_unless_a_node_waits_for_it(tmp_path, monkeypatch, capsys, change, state):
+    node_set = request_change(directory := tmp_path / "pool", monkeypatch, change)
+    completed = NodeSet(2, node_set.target, len(node_set.target), node_set.target, 2)
+    statuses = {
+        "quorum": MemberStatus("running", "a", has_quorum=True, node_set=node_set),
+        "complete": MemberStatus("waiting", "a", node_set=completed),
+    }
+    set_supervisor_reply(monkeypatch, statuses.get(state))
+    option = f"--host 127.0.0.1:{node_set.nodes[2].api_port}"
+    if change == "remove":
+        with pytest.raises(CoframeError, match=option):
+            nodes.replace_node(directory, 2, tmp_path / "new", None, None)
+    else:
+        nodes.replace_node(directory, 2, tmp_path / "new", None, None)
+        assert read_settings_file(tmp_path / "new").address == node_set.target[2]
+        assert option in capsys.readouterr().err
+
+
+def test_previous_address_cancels_a_move_if_the_pool_has_a_quorum(tmp_path, monkeypatch):
+    node_set = request_change(directory := tmp_path / "pool", monkeypatch, "move", has_api=True)
+    monkeypatch.setattr(node_changes, "_request_target", request := AsyncMock(wraps=node_changes._request_target))
+    nodes.replace_node(directory, 2, tmp_path / "new", f"127.0.0.1:{node_set.nodes[2].api_port}", None)
+    assert request.call_args.args[-1][2].api_port == node_set.nodes[2].api_port
+
+
+def test_node_that_may_be_the_only_voter_is_not_replaced(tmp_path, monkeypatch):
+    node_set = request_change(directory := tmp_path / "pool", monkeypatch, "remove")
+    set_supervisor_reply(monkeypatch, MemberStatus("waiting", "a", node_set=node_set))
+    with pytest.raises(CoframeError, match="cancel it with `coframe pool remove-node --nodes 3`"):
+        nodes.replace_node(directory, 0, tmp_path / "new", None, None)

@@ -18,6 +18,7 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.admin.ports import allocate_loopback_address, is_local
+from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import (
     SETTINGS_FILE_NAME,
@@ -37,6 +38,7 @@ from coframe.protocol.nodes import (
     NodeSetStatus,
     NodeStorage,
     TargetRequest,
+    format_url,
 )
 from coframe.protocol.releases import UNREPORTED_RELEASES
 from coframe.site.transport import PoolClient
@@ -44,6 +46,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, cre
 
 NODE_COUNT_STEP = 2
 RELEASE_TIMEOUT_S = 3.0
+STATUS_POLL_COUNT = 3
 
 
 async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
@@ -62,12 +65,20 @@ def _choose_settings(pool_directory: Path, node_index: int, running: NodeStorage
 
 
 def _write_node(
-    pool_directory: Path, node_set: NodeSet, node_index: int, options: NodeSettings, output_directory: Path
+    pool_directory: Path,
+    node_set: NodeSet,
+    node_index: int,
+    options: NodeSettings,
+    output_directory: Path,
+    keeps_address: bool = False,
 ) -> None:
-    """Write the files of node ``node_index`` of ``node_set.target``. It copies its data from the other nodes."""
+    """Write the files of node ``node_index`` of ``node_set.target``, or of ``node_set.nodes`` with ``keeps_address``.
+
+    It copies its data from the other nodes.
+    """
     output = NodeDirectory(output_directory)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
-    settings = replace(options, node_index=node_index, nodes=node_set.target)
+    settings = replace(options, node_index=node_index, nodes=node_set.nodes if keeps_address else node_set.target)
     record, secrets = first_node.load_pool_record(), first_node.load_secrets()
     if first_node.restored_marker_path.exists():  # A volume from before the restore could be attached to this node too.
         create_directory(output.path, PRIVATE_DIRECTORY_MODE)
@@ -191,11 +202,52 @@ async def remove_nodes(
     return await _request_target(client, pool_directory, current, addresses[:node_count])
 
 
-def _check_replacement(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:
+def format_host(address: NodeAddress) -> str:
+    """Return ``address`` as a value of ``--host``."""
+    return format_url(address.host, address.api_port).removeprefix("https://")
+
+
+def read_stored_node_set(pool_directory: Path) -> NodeSet:
+    """Unless node 0 runs in ``pool_directory``, the last requested change stays pending there after its completion."""
+    return read_node_set(list_node_directories(pool_directory)[0].path)
+
+
+def find_previous_address(node_set: NodeSet, node_index: int) -> NodeAddress | None:
+    """Return the address of node ``node_index`` if ``node_set.target`` moves or removes that node."""
+    is_changed = (
+        len(node_set.target) <= node_index < len(node_set.nodes) or node_index in node_set.list_replaced_indices()
+    )
+    return node_set.nodes[node_index] if is_changed else None
+
+
+async def is_address_awaited(pool_directory: Path, node_index: int, address: NodeAddress) -> bool:
+    """Return whether other nodes answer, none has a quorum, and all list node ``node_index`` at ``address``."""
+    directory, nodes = list_node_directories(pool_directory)[0], read_stored_node_set(pool_directory).nodes
+    polls = [await fetch_statuses(directory, nodes) for _ in range(STATUS_POLL_COUNT)]
+    statuses = [status for poll in polls for index, status in enumerate(poll) if status and index != node_index]
+    node_lists = [status.node_set.nodes if status.node_set else nodes for status in statuses]
+    is_current = {items[node_index : node_index + 1] for items in node_lists} == {(address,)}
+    return is_current and not any(status.has_quorum for status in statuses)
+
+
+def _check_replaced_index(node_set: NodeSet, node_index: int) -> None:
+    if len(node_set.target) <= node_index < len(node_set.nodes):
+        raise CoframeError(
+            f"the removal of node {node_index} was requested; if the other nodes have no quorum and wait for it, "
+            f"repeat the command with `--host {format_host(node_set.nodes[node_index])}`"
+        )
     if len(node_set.target) == 1:
-        raise CoframeError("the only node of a pool has no peer to copy from; run `coframe pool restore`")
+        # During a removal, node 0 may already be the only voter, so the other nodes' logs can lack committed entries.
+        advice = "run `coframe pool restore`"
+        if node_set.serving_count > 1:
+            command = f"coframe pool remove-node --nodes {node_set.serving_count}"
+            advice = f"if the removal of the others is still pending, cancel it with `{command}`, or else {advice}"
+        raise CoframeError(f"the only node of a pool has no peer to copy from; {advice}")
     if not 0 <= node_index < len(node_set.target):
         raise CoframeError(f"the node index is {node_index}, expected 0 to {len(node_set.target) - 1}")
+
+
+def _check_output_directory(pool_directory: Path, output_directory: Path) -> None:
     output = NodeDirectory(output_directory)
     if (output_directory / INCOMPLETE_MARKER_NAME).exists() and not output.data_directory.exists():
         if output.pool_record_path.exists():
@@ -215,14 +267,23 @@ def _finish_replacement(output_directory: Path) -> None:
 
 
 def write_replacement_node(
-    pool_directory: Path, node_index: int, output_directory: Path, running: NodeStorage | None = None
+    pool_directory: Path,
+    node_index: int,
+    output_directory: Path,
+    running: NodeStorage | None = None,
+    keeps_address: bool = False,
 ) -> None:
-    """Write a node directory with the old address, new key pairs and no data. The pool need not be running."""
-    node_set = read_node_set(list_node_directories(pool_directory)[0].path)
-    _check_replacement(pool_directory, node_set, node_index, output_directory)
+    """Write a node directory with the last requested address, new key pairs and no data. The pool need not be running.
+
+    With ``keeps_address``, it has the address that ``find_previous_address`` has returned.
+    """
+    node_set = read_stored_node_set(pool_directory)
+    if not keeps_address:
+        _check_replaced_index(node_set, node_index)
+    _check_output_directory(pool_directory, output_directory)
     options = _choose_settings(pool_directory, node_index, running)
     _start_replacement(output_directory)
-    _write_node(pool_directory, node_set, node_index, options, output_directory)
+    _write_node(pool_directory, node_set, node_index, options, output_directory, keeps_address)
     _finish_replacement(output_directory)
 
 
@@ -231,7 +292,8 @@ async def move_node(
 ) -> NodeSet:
     """Like ``write_replacement_node``, but the replacement has a new address, which the pool must record."""
     current = (await fetch_node_status(client)).node_set
-    _check_replacement(pool_directory, current, node_index, output_directory)
+    _check_replaced_index(current, node_index)
+    _check_output_directory(pool_directory, output_directory)
     check_pool_directory(client, pool_directory)
     options = _choose_settings(pool_directory, node_index, await fetch_node_storage(client))
     target = (*current.target[:node_index], address, *current.target[node_index + 1 :])

@@ -274,12 +274,36 @@ def remove_nodes(
     finish_change(pool_directory, started.node_count if node_count is None else None)
 
 
+async def _is_pool_unavailable(client: PoolClient) -> bool:
+    try:
+        await node_changes.fetch_node_status(client)
+    except UnavailableError:
+        return True
+    return False
+
+
+def _report_requested_change(node_index: int, previous_address: NodeAddress, keeps_address: bool) -> None:
+    host = node_changes.format_host(previous_address)
+    if keeps_address:
+        message = (
+            f"the replacement has the address {host}, from before the requested move or removal of node {node_index}. "
+            "This cancels nothing: a pending change continues once the pool has a quorum."
+        )
+    else:
+        message = (
+            f"the replacement has the address to which node {node_index} was requested to move. If the move is still "
+            f"pending and the other nodes wait for the old address, repeat the command with `--host {host}`."
+        )
+    click.echo(f"warning: {message}", err=True)
+
+
 def replace_node(
     pool_directory: Path, node_index: int, output_directory: Path, host: str | None, credentials: Path | None
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
     address = None if host is None else parse_hosts([host])[0]
     list_node_directories(pool_directory)  # Raises for any other directory.
+    previous_address = node_changes.find_previous_address(node_changes.read_stored_node_set(pool_directory), node_index)
 
     async def fetch_storage(client: PoolClient) -> NodeStorage | None:
         node_changes.check_pool_directory(client, pool_directory)
@@ -295,8 +319,17 @@ def replace_node(
     with suppress(CoframeError, OSError):  # Without ``host``, the command needs neither credentials nor a running pool.
         running = run_with_client(credentials, fetch_storage)
     retention_counts = _list_retention_counts(pool_directory, node_index, running)
-    if address is None:
-        node_changes.write_replacement_node(pool_directory, node_index, output_directory, running)
+    # Without a quorum a pending move or removal cannot finish, and a recovery waits for the node's previous address.
+    keeps_address = False
+    if previous_address is not None and running is None:
+        if address is None:
+            keeps_address = asyncio.run(node_changes.is_address_awaited(pool_directory, node_index, previous_address))
+        elif node_changes.format_host(address) == node_changes.format_host(previous_address):
+            keeps_address = run_with_client(credentials, _is_pool_unavailable)
+    if address is None or keeps_address:
+        node_changes.write_replacement_node(pool_directory, node_index, output_directory, running, keeps_address)
+        if previous_address is not None and running is None:
+            _report_requested_change(node_index, previous_address, keeps_address)
     else:
         node_set = run_with_client(credentials, partial(request_move, address=address))
         if node_set.serving_count == len(node_set.nodes) == len(node_set.target):

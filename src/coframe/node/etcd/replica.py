@@ -70,7 +70,10 @@ class MetadataReplica:
     async def run(self) -> None:
         async with aclosing(EtcdGateway.connect_socket(self._directory.etcd_member_socket_path)) as gateway:
             await run_until_first(
-                self._serve_supervisors(gateway), self._run_backends(gateway), self._state.announce_node_set()
+                self._serve_supervisors(gateway),
+                self._run_backends(gateway),
+                self._state.announce_node_set(),
+                self._state.monitor_node_generations(),
             )
 
     def _require_member(self) -> EtcdMember:

@@ -21,6 +21,7 @@ from coframe.storage.blobs.status import is_fresh, read_recoding_status
 from coframe.storage.crash_points import reach_crash_point
 
 ANNOUNCEMENT_INTERVAL_S = 1.0
+GENERATION_POLL_INTERVAL_S = 5.0
 DUPLICATE_NODE_MESSAGE = "another process answers at this node's address; stop this copy"
 
 log = structlog.get_logger()
@@ -116,6 +117,26 @@ class SupervisorState:
             await self.changes.wait_until(lambda: self.node_set.generation and self.settings.node_index)
             await send_node_set(self._session, self.node_set.nodes[0], self.node_set)
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+
+    async def update_outdated_nodes(self) -> None:
+        """Send the node set to each of its nodes that reports an older generation and no quorum.
+
+        A node that starts from a snapshot may know no current address, so its own polls would never return it.
+        """
+        node_set = self.node_set
+        if len(node_set.nodes) == 1 or not is_listed(self.settings, node_set.nodes):
+            return
+        # Not ``fetch_statuses``: a node with a quorum must adopt no node set from these replies.
+        for node, reply in zip(node_set.nodes, await fetch_replies(self._session, node_set.nodes), strict=True):
+            if isinstance(reply, MemberStatus) and not reply.has_quorum and reply.generation < node_set.generation:
+                await send_node_set(self._session, node, node_set)
+
+    async def monitor_node_generations(self) -> None:
+        """Separate from ``announce_node_set``, which a node that times out must not delay."""
+        await self.changes.wait_until(lambda: self.node_set.generation)
+        while True:
+            await asyncio.sleep(GENERATION_POLL_INTERVAL_S)
+            await self.update_outdated_nodes()
 
     def describe_certificate_problem(self) -> str | None:
         """Return why a certificate kept the last poll from reaching a node, if one did."""
