@@ -17,3 +17,6 @@ After a repeated commitment, the test did not even stall etcd. Two tests replace
 
 - `tests/deterministic/test_stalled_metadata.py` makes the old assertion in virtual time, for a leader and a follower. Three mutations of the product each fail it.
 - The test with real processes gives the site one node. It requires one `PUT` of exactly the payload's size, no later request, and a ready node at least 5 s into the stall.
+
+A second reader removed the node's interim replies. The old test and the one in virtual time failed, but the one with real processes passed in three of three runs.
+Its probe inherited the upload's `transport_observer`, so the watchdog measured the probe's socket. The probe now runs in an empty context, and that mutation fails the test.

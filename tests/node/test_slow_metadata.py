@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from contextvars import Context
 from types import SimpleNamespace
 
 import psutil
@@ -61,7 +62,8 @@ async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path, idle_timeo
                 if not stalls:
                     exchanges.clear()
                     etcd.suspend()
-                    stalls.append(asyncio.create_task(end_stall()))
+                    # With this request's transport_observer, the watchdog would count probe replies as interim replies.
+                    stalls.append(asyncio.create_task(end_stall(), context=Context()))
 
             status = await client.submit_payload(commitment, payload, stall_etcd)
             await stalls[0]
