@@ -70,6 +70,13 @@ def test_opening_an_empty_file_requests_a_check(tmp_path):
     assert has_check_request(path)
 
 
+def test_empty_file_is_reported_as_damaged(tmp_path):
+    (path := tmp_path / "metadata.sqlite").touch()
+    with pytest.raises(CoframeError, match="is empty or damaged") as error:
+        SqliteStore(path)
+    assert "upgrade" not in str(error.value)
+
+
 async def test_monitor_continues_after_a_check_of_an_intact_database(tmp_path):
     async def request_checks() -> None:
         for _ in range(2):  # The monitor clears the second request only after its first check.

@@ -106,6 +106,7 @@ class _Connection:
             self._connection.close()
             if version == 0:  # SQLite opens a file that is truncated to 0 bytes as a new database.
                 set_check_request(path, True)
+                raise CoframeError(f"{path} is empty or damaged: it has schema version 0, expected {SCHEMA_VERSION}")
             raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
         self._path = path
         self._revision_file = RevisionFile(path) if is_writer else None
