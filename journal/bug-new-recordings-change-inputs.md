@@ -12,6 +12,6 @@ Two preferences remain: commands replace joint states, and the pool's camera rep
 **Still open.** Episodes are recognized by their paths below `data`. If all used recordings are renamed, the site chooses again. The content keys cannot replace the paths, because they depend on the selected camera and action.
 `.coframe-inputs.json` has no action key, and extending it was not tried.
 
-**Test.** The last four tests of `tests/logs/test_column_identity.py`. The last is a strict expected failure.
+**Test.** `tests/logs/test_column_identity.py`, with a strict expected failure for the renaming.
 
 **Cost.** Mixed logs are indexed up to twice more. A site that moves to another topic or camera and keeps its old recordings must set `action` or `camera`.

@@ -7,4 +7,4 @@
 - **Not chosen:** asking the auditors for the round number. A restored pool refuses them until they are reinstated.
 - **Test:** `tests/administration/test_delta_access.py`.
 - **Cost:** a pool that tells an auditor that a published round was skipped no longer fails a site's replay without `--auditor-key`. Withholding the round from the auditor already had that effect.
-  Until the restored pool reaches the cosigned round, a replay reports that its history ends before it. That is true, and is how an auditor learns of a rollback.
+  Until the restored pool reaches the cosigned round, a replay reports that its history ends before it. That is true and ends by itself, so it counts as no bug; a second model agreed.

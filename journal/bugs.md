@@ -87,6 +87,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-h 6 | fixed | [declining-site-tunes-on-few-transitions](bug-declining-site-tunes-on-few-transitions.md) | `site/test_revision_jobs.py` |
 | clients-h 7 | fixed | [interrupted-sample-leaves-trace](bug-interrupted-sample-leaves-trace.md) | `administration/test_disclosure_sample.py` |
 | clients-h 8 | fixed | [unusual-proxy-credentials](bug-unusual-proxy-credentials.md) | `site/test_settings.py` |
+| clients-z 1 | fixed | [long-recording-sets-frame-rate](bug-long-recording-sets-frame-rate.md) | `logs/test_mixed_logs.py` |
+| clients-z 2 | fixed | [unused-inputs-are-kept](bug-unused-inputs-are-kept.md) | `logs/test_column_identity.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -363,6 +365,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](bug-status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
 | operator-h 1 | open in part | [raised-retention-reports-loss](bug-raised-retention-reports-loss.md) | `node/test_raised_retention.py` |
 | operator-h 2 | fixed | [first-upload-errors-raise-no-alert](bug-first-upload-errors-raise-no-alert.md) | `node/test_request_counters.py` |
+| operator-h 3 | fixed | [move-drops-current-host](bug-move-drops-current-host.md) | `node/cluster/test_keys.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs, open_site_logs
@@ -223,3 +224,28 @@ def test_site_keeps_its_action_topic_after_its_recordings_are_renamed(tmp_path):
         write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
     (tmp_path / "logs" / "old").rename(tmp_path / "logs" / "archive")
     assert select_action_keys(tmp_path, stem) == expected
+
+
+def select_logs(directory, stem, min_transition_count):
+    settings = SiteSettings(directory / "logs", disclosure=DisclosurePolicy(min_transition_count=min_transition_count))
+    with closing(SiteLogs(directory, settings, True)) as logs:
+        return logs.select_stem(stem).logs
+
+
+@pytest.mark.parametrize(("min_transition_count", "expected"), [(50, "webcam"), (100, "top"), (1000, "webcam")])
+def test_site_leaves_its_camera_if_only_the_other_has_enough_transitions(tmp_path, min_transition_count, expected):
+    stem = fit_stem(tmp_path / "public")
+    write_data_set(tmp_path / "logs" / "test", camera="webcam")
+    select_logs(tmp_path, stem, min_transition_count)
+    write_data_set(tmp_path / "logs" / "picking", episode_count=3)
+    for _ in range(2):
+        assert select_logs(tmp_path, stem, min_transition_count).selected_cameras == (f"observation.images.{expected}",)
+
+
+def test_site_leaves_its_action_topic_if_only_the_other_has_enough_transitions(tmp_path):
+    stem = write_first_bag(tmp_path / "logs")
+    min_transition_count = select_logs(tmp_path, stem, 0).transition_count + 1
+    for name in ("sorting", "stacking"):
+        write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
+    for _ in range(2):
+        assert select_logs(tmp_path, stem, min_transition_count).actions.keys == ("/leader/commands",)

@@ -305,6 +305,7 @@ async def move_node(
     with suppress(NodeRunningError), lock_node_directory(copy):
         settings = read_settings_file(output_directory)
         save_settings(copy.path, settings)
-        issue_node_certificates(copy, settings, load_authorities(pool_directory))
+        current_hosts = [node.host for node in node_set.nodes[node_index : node_index + 1]]
+        issue_node_certificates(copy, settings, load_authorities(pool_directory), current_hosts)
     _finish_replacement(output_directory)
     return node_set

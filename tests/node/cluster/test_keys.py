@@ -3,6 +3,7 @@
 import ssl
 import stat
 from contextlib import aclosing
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -10,6 +11,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
 from msgspec.structs import replace
 
+from coframe.admin import node_changes
 from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
 from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pki import KeyPair
@@ -18,6 +20,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet
+from coframe.site.credentials import load_credentials
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
 
@@ -110,3 +113,19 @@ def test_rotation_during_a_move_covers_both_hosts(pool_path):
     for path in (directory.api_key_pair_path, directory.node_key_pair_path):
         names = KeyPair.read_file(path).certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
         assert {second.host, "moved.example"} <= {str(name.value) for name in names.value}
+
+
+async def test_request_for_a_move_keeps_the_current_host_in_the_certificates(pool_path, tmp_path, monkeypatch):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    first, second, third = (node_set := read_node_set(pool_path / "node-0")).nodes
+    address = replace(second, host="moved.example")
+    monkeypatch.setattr(node_changes, "fetch_node_status", AsyncMock(return_value=Mock(node_set=node_set)))
+    monkeypatch.setattr(node_changes, "fetch_node_storage", AsyncMock(return_value=None))
+    requested = node_set.request_target((first, address, third))
+    monkeypatch.setattr(node_changes, "_request_target", AsyncMock(return_value=requested))
+    client = Mock(credentials=load_credentials(pool_path / "admin"))
+    await node_changes.move_node(client, pool_path, 1, address, tmp_path / "replacement")
+    directory = NodeDirectory(pool_path / "node-1")
+    for path in (directory.api_key_pair_path, directory.node_key_pair_path):
+        names = KeyPair.read_file(path).certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        assert {second.host, address.host} <= {str(name.value) for name in names.value}

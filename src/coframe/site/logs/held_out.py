@@ -156,6 +156,9 @@ class HeldOutSplit:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
+    def is_count_sufficient(self, transition_count: int) -> bool:
+        return transition_count >= self._min_transition_count
+
     def load_known_keys(self) -> EpisodeKeys:
         """Return the keys of both sides, which include the id of each episode that the site has used."""
         training_keys, held_out_keys, *_ = self._load_keys()

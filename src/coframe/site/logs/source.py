@@ -4,7 +4,7 @@ import atexit
 import math
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing
+from contextlib import AbstractContextManager, closing, suppress
 from dataclasses import replace
 from functools import partial
 
@@ -20,12 +20,12 @@ from coframe.protocol.errors import CoframeError
 from coframe.site.background import BackgroundGate
 from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
 from coframe.site.logs.disk_cache import READER_VERSION, DiskCache
-from coframe.site.logs.episode_keys import NO_KEYS, compute_version_keys
+from coframe.site.logs.episode_keys import compute_version_keys
 from coframe.site.logs.episode_table import EpisodeTable
 from coframe.site.logs.features import FeatureReader
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.site.logs.logs import Logs
-from coframe.site.logs.matching import match_logs
+from coframe.site.logs.matching import MatchedLogs, match_logs
 from coframe.site.logs.reader import LogError
 from coframe.site.logs.transition_buffer import TransitionBuffer
 
@@ -42,6 +42,22 @@ def _describe_reading(logs: Logs) -> bytes:
     names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
     values = [getattr(logs.options, name) for name in names]
     return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename])
+
+
+def _match_known_inputs(logs: Logs, stem: Stem, split: HeldOutSplit | None) -> MatchedLogs:
+    """Keep the inputs of the episodes in `split`, unless only other inputs have enough transitions for a round."""
+    has_choice = logs.has_camera_choice or logs.has_action_choice
+    if split is None or not has_choice or not len(known_ids := split.load_known_keys()):
+        return match_logs(logs, stem)
+
+    def is_sufficient(matched: MatchedLogs) -> bool:
+        return split.is_count_sufficient(int(count_windows(matched.logs.episodes, matched.step, 1).sum()))
+
+    if not is_sufficient(known := match_logs(logs, stem, known_ids)):
+        with suppress(LogError):
+            if is_sufficient(other := match_logs(logs, stem)):
+                return other
+    return known
 
 
 class LogSource:
@@ -62,9 +78,7 @@ class LogSource:
         thread_count: int = 1,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        has_choice = logs.has_camera_choice or logs.has_action_choice
-        known_ids = split.load_known_keys() if split is not None and has_choice else NO_KEYS
-        self.logs, self._step, self.adjustments = match_logs(logs, stem, known_ids)
+        self.logs, self._step, self.adjustments = _match_known_inputs(logs, stem, split)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
         self.logs = replace(self.logs, episodes=episodes)
