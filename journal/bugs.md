@@ -167,6 +167,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-g leads | fixed | [trial-object-needs-deletion](bug-trial-object-needs-deletion.md), [retention-leaves-trial-objects](bug-retention-leaves-trial-objects.md), [archive-outage-counts-as-loss](bug-archive-outage-counts-as-loss.md) | `storage/blobs/test_interrupted_archiving.py` |
 | core-h 1 | fixed | [revoked-key-reads-queued-delta](bug-revoked-key-reads-queued-delta.md) | `node/test_interim_replies.py` |
 | core-h 2 | fixed | [replaced-key-cosignature-fails-replay](bug-replaced-key-cosignature-fails-replay.md) | `administration/test_delta_access.py` |
+| core-h 3 | fixed | [pending-change-blocks-replacement](bug-pending-change-blocks-replacement.md) | `administration/test_node_replacement.py` |
+| core-h 4 | fixed | [snapshot-before-moves-never-rejoins](bug-snapshot-before-moves-never-rejoins.md) | `node/cluster/test_outdated_node_set.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
