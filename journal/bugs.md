@@ -391,7 +391,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | review of a site's status | fixed | [site-status-json-has-warning](bug-site-status-json-has-warning.md) | `site/test_directory_sweep.py` |
 | review of the core groups | fixed | [unequal-core-halves](bug-unequal-core-halves.md) | `concurrency/test_core_groups.py` |
 | review of the cosignatures | fixed | [follow-clears-unchecked-count](bug-follow-clears-unchecked-count.md) | `administration/test_delta_access.py` |
-| review of the first start | open in part | [earlier-restore-over-changed-nodes](bug-earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
+| review of the damaged database | fixed | [empty-database-advises-upgrade](bug-empty-database-advises-upgrade.md) | `storage/test_live_damage.py` |
+| review of the first start | open | [earlier-restore-over-changed-nodes](bug-earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |

@@ -20,13 +20,7 @@ from cryptography import x509
 
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH, convert_read_errors, read_member_id
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import (
-    NODE_SET_FILE_NAME,
-    read_node_set,
-    read_settings_file,
-    rename_stale_node_set,
-    save_node_set_hashes,
-)
+from coframe.node.settings import NODE_SET_FILE_NAME, save_node_set_hashes
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
@@ -181,22 +175,6 @@ def _has_replaced_authority(directory: NodeDirectory) -> bool:
     return False
 
 
-def _has_node_set_from_before_restore(directory: NodeDirectory) -> bool:
-    """Return whether an earlier release's restore, which has no ``nodes.hashes``, was copied over a ``nodes.json``.
-
-    A restore writes the last target to ``node.toml``. A node set with any other node or target may instead be a request
-    to the restored pool, which must keep its reinstalled directories from founding a second cluster.
-    """
-    if (
-        not directory.initial_records_path.exists()
-        or directory.restored_marker_path.exists()
-        or directory.has_served_data()
-    ):
-        return False
-    node_set, nodes = read_node_set(directory.path), read_settings_file(directory.path).nodes
-    return node_set.generation > 0 and node_set.target == nodes and set(node_set.nodes) <= set(nodes)
-
-
 def record_creator(directory: NodeDirectory, node_index: int, path: Path) -> None:
     """Create the volume ``path`` of a running restored node if it is gone, such that the next start accepts it."""
     has_file = any((path / name).exists() for name in (OWNER_FILE_NAME, CREATOR_FILE_NAME))
@@ -230,8 +208,6 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
         create_directory(path, PRIVATE_DIRECTORY_MODE)
         write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
         (path / CREATOR_FILE_NAME).unlink(missing_ok=True)
-    if _has_node_set_from_before_restore(directory):
-        rename_stale_node_set(directory.path)
     if not directory.restored_marker_path.exists() and _has_replaced_authority(directory):
         with suppress(OSError):  # On a full disk the node still starts.
             write_file_atomically(directory.restored_marker_path, b"")

@@ -15,7 +15,7 @@ from coframe.protocol.encoding import Count, Message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url, is_valid_host
 from coframe.storage.blobs.options import StorageOptions
-from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 SETTINGS_FILE_NAME = "node.toml"
 NODE_SET_FILE_NAME = "nodes.json"
@@ -190,12 +190,6 @@ def recover_node_set(node_directory: Path) -> NodeSet | None:
 def save_node_set(node_directory: Path, node_set: NodeSet) -> None:
     save_node_set_hashes(node_directory, node_set)
     write_file_atomically(node_directory / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
-
-
-def rename_stale_node_set(node_directory: Path) -> None:
-    """Rename a surviving machine's ``nodes.json``. The restored pool starts from the nodes in ``node.toml``."""
-    (node_directory / NODE_SET_FILE_NAME).rename(node_directory / f"{NODE_SET_FILE_NAME}.before-restore")
-    fsync_directory(node_directory)
 
 
 def is_listed(settings: NodeSettings, nodes: tuple[NodeAddress, ...]) -> bool:

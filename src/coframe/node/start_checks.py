@@ -15,7 +15,6 @@ from coframe.node.settings import (
     is_node_set_file_intact,
     read_node_set,
     recover_node_set,
-    rename_stale_node_set,
     save_node_set,
 )
 from coframe.node.state.rollback_check import find_newest_report_round
@@ -23,7 +22,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
 from coframe.protocol.signatures import SigningKey
-from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, write_file_atomically
 from coframe.storage.metadata.sqlite import create_database, delete_database
 
 
@@ -69,7 +68,9 @@ def prepare_stored_state(directory: NodeDirectory) -> None:
                 f"{path} does not match {NODE_SET_HASHES_FILE_NAME}, so one of them is damaged; copy both from another "
                 f"node, or delete {NODE_SET_HASHES_FILE_NAME} if you have replaced {NODE_SET_FILE_NAME} yourself"
             )
-        rename_stale_node_set(directory.path)
+        # A surviving machine's file. The restored pool starts from the nodes in node.toml.
+        path.rename(path.with_name(f"{NODE_SET_FILE_NAME}.before-restore"))
+        fsync_directory(directory.path)
     if is_restored and len(read_node_set(directory.path).nodes) == 1:
         for path in (directory.etcd_state_directory, directory.etcd_previous_directory):
             if (path / WAL_PATH).exists():

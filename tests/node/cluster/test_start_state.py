@@ -253,6 +253,7 @@ def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkey
     assert "set this machine's clock, which shows 1970-01-02" in certificates.describe_certificate_warning(directory)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-restore-over-changed-nodes.md")
 def test_a_node_that_an_earlier_release_restored_ignores_the_node_set_of_a_surviving_machine(directory):
     node_set = replace(read_node_set(directory.path), generation=3)
     (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
@@ -271,7 +272,7 @@ def prepare_earlier_restore(directory: NodeDirectory, node_set: NodeSet) -> Node
     return read_node_set(directory.path)
 
 
-@pytest.mark.parametrize(("node_count", "target_count"), [(1, 3), (3, 1)])
+@pytest.mark.parametrize(("node_count", "target_count"), [(1, 3), (3, 1), (1, 1)])  # The last is a cancelled request.
 def test_a_reinstalled_restore_of_an_earlier_release_keeps_a_later_request(directory, node_count, target_count):
     addresses = (*read_node_set(directory.path).nodes, *ADDRESSES[1:3])
     node_set = NodeSet(5, addresses[:node_count], node_count, addresses[:target_count], 0)
