@@ -12,6 +12,7 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs, open_site_logs
+from coframe.site.state import SiteStore
 from tests.logs.test_mixed_logs import match_site_logs, write_bag
 from tests.logs.test_rescanned_logs import build_export_stem
 from tests.logs.writers import write_lerobot_episodes
@@ -249,3 +250,26 @@ def test_site_leaves_its_action_topic_if_only_the_other_has_enough_transitions(t
         write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
     for _ in range(2):
         assert select_logs(tmp_path, stem, min_transition_count).actions.keys == ("/leader/commands",)
+
+
+def test_site_that_has_used_two_cameras_equally_keeps_that_of_the_pool(tmp_path):
+    stem = fit_stem(tmp_path / "public")
+    for camera in ("cam_high", "top"):
+        write_data_set(tmp_path / "logs" / camera, episode_count=2, camera=camera)
+        build_export_stem(tmp_path, stem, camera=camera)
+    write_data_set(tmp_path / "logs" / "stacking", episode_count=3, camera="cam_high")
+    assert build_export_stem(tmp_path, stem)[0].inputs.cameras == ("observation.images.top",)
+
+
+async def test_site_uses_its_camera_again_when_an_absent_data_set_returns(tmp_path):
+    stem, logs_directory = fit_stem(tmp_path / "public"), tmp_path / "logs"
+    write_data_set(logs_directory / "picking", camera="cam_high")
+    write_data_set(logs_directory / "sorting", episode_count=2, camera="cam_high")
+    expected = select_logs(tmp_path, stem, 100).selected_cameras
+    with closing(SiteStore(tmp_path)) as store:
+        await store.update_state(last_committed_round=1)
+    write_data_set(logs_directory / "stacking", episode_count=4, camera="wrist")
+    (logs_directory / "sorting").rename(tmp_path / "absent")
+    select_logs(tmp_path, stem, 100)
+    (tmp_path / "absent").rename(logs_directory / "sorting")
+    assert select_logs(tmp_path, stem, 100).selected_cameras == expected

@@ -34,6 +34,7 @@ from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.held_out import HeldOutSplit
 from coframe.site.network_settings import SETTINGS_FILE_NAME
 from coframe.site.settings import SiteSettings, load_settings
+from coframe.site.state import read_state
 
 CACHE_DIRECTORY_NAME = ".coframe-cache"
 HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
@@ -49,6 +50,13 @@ def _compute_round_size(config: PoolConfig) -> int:
         return 0
     trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
     return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
+
+
+def _has_committed(directory: Path) -> bool:
+    """Return whether the site has ever committed to a delta. An unreadable state may have recorded one."""
+    with suppress(IntegrityError, OSError):
+        return read_state(directory).last_committed_round > 0
+    return True
 
 
 def _create_index_cache(directory: Path, settings: SiteSettings) -> DiskCache:
@@ -154,6 +162,8 @@ class SiteLogs:
                     feature_cache=self._feature_cache,
                     split=split,
                     thread_count=self._settings.thread_count,
+                    has_committed=(logs.has_camera_choice or logs.has_action_choice)
+                    and _has_committed(self._directory),
                 )
             self._source, self._stem = source, stem
             for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.

@@ -44,8 +44,8 @@ def _describe_reading(logs: Logs) -> bytes:
     return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename])
 
 
-def _match_known_inputs(logs: Logs, stem: Stem, split: HeldOutSplit | None) -> MatchedLogs:
-    """Keep the inputs of the episodes in `split`, unless only other inputs have enough transitions for a round."""
+def _match_known_inputs(logs: Logs, stem: Stem, split: HeldOutSplit | None, has_committed: bool) -> MatchedLogs:
+    """Keep the inputs of the episodes in `split`, unless only others have enough transitions for a first round."""
     has_choice = logs.has_camera_choice or logs.has_action_choice
     if split is None or not has_choice or not len(known_ids := split.load_known_keys()):
         return match_logs(logs, stem)
@@ -53,7 +53,8 @@ def _match_known_inputs(logs: Logs, stem: Stem, split: HeldOutSplit | None) -> M
     def is_sufficient(matched: MatchedLogs) -> bool:
         return split.is_count_sufficient(int(count_windows(matched.logs.episodes, matched.step, 1).sum()))
 
-    if not is_sufficient(known := match_logs(logs, stem, known_ids)):
+    known = match_logs(logs, stem, known_ids)
+    if not has_committed and not is_sufficient(known):
         with suppress(LogError):
             if is_sufficient(other := match_logs(logs, stem)):
                 return other
@@ -76,9 +77,10 @@ class LogSource:
         feature_cache: DiskCache | None = None,
         split: HeldOutSplit | None = None,
         thread_count: int = 1,
+        has_committed: bool = False,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        self.logs, self._step, self.adjustments = _match_known_inputs(logs, stem, split)
+        self.logs, self._step, self.adjustments = _match_known_inputs(logs, stem, split, has_committed)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
         self.logs = replace(self.logs, episodes=episodes)
