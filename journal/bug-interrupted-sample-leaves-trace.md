@@ -5,4 +5,4 @@
 - **Cause:** the temporary trace was in the output directory.
 - **Fix:** it is in the site's `.coframe-cache/`.
 - **Test:** `tests/administration/test_disclosure_sample.py`. The tester's script waits for the trace in the output directory; a copy that waits for it anywhere passes.
-- **Cost:** a killed command leaves one trace in `.coframe-cache/sample-*`, which can be deleted.
+- **Cost:** a killed command leaves its trace in `.coframe-cache/sample-*`, until the command runs again at least a day later.

@@ -5,17 +5,23 @@ The README's [known issues](../README.md#known-issues) describe what is open. An
 
 ## What the fixes cost
 
-`taskset -c 0-15 python benchmarks/rounds/close_round.py burst --sites 50 --repeats 1` ran on an idle machine of 32 virtual CPUs on a shared host, alternately for 0.3.0 and 1c11965, which
-evaluates each delta and encodes each stripe twice. Every delta was accepted and every replay matched.
+`taskset -c 0-15 python benchmarks/rounds/close_round.py burst --sites 50 --repeats 1` ran on an idle machine of 32 virtual CPUs on a shared host, alternately for 0.3.0 and f83b481, which
+evaluates each delta twice and encodes each stripe on two nodes. Every delta was accepted and every replay matched.
 
-| | 0.3.0 | 1c11965 |
+| | 0.3.0 | f83b481 |
 |---|---|---|
-| `round_s` | 3.36, 3.29, 2.97 | 3.80, 3.84, 3.95 |
-| `burst_s` | 3.00, 2.94, 2.61 | 3.45, 3.48, 3.59 |
-| `cpu_s_per_delta` | 0.81, 0.81, 0.72 | 1.21, 1.08, 1.01 |
-| Largest node, GB | 1.14, 1.17, 1.12 | 1.22, 1.19, 1.21 |
+| `round_s` | 3.10, 2.63, 2.77, 2.64 | 4.12, 3.94, 3.98, 3.49 |
+| `burst_s` | 2.77, 2.37, 2.49, 2.35 | 3.79, 3.64, 3.65, 3.23 |
+| `publish_s` | 0.32, 0.27, 0.29, 0.30 | 0.53, 0.52, 0.50, 0.53 |
+| `cpu_s_per_delta` | 0.69, 0.61, 0.62, 0.60 | 1.20, 1.11, 1.03, 0.89 |
+| Largest node, GB | 1.14, 1.13, 1.16, 1.18 | 1.23, 1.20, 1.22, 1.22 |
 
-The median round is 17% longer, and a delta takes a third more CPU time. Before both repetitions, c8a545c took 3.62, 2.67 and 2.53 s against 2.95, 3.57 and 4.23 s, which showed neither a cost nor a gain.
+The median round is 46% longer, and a delta takes 75% more CPU time. Earlier comparisons by the same method:
+
+| Commit | Repeats | `round_s` | Of 0.3.0 |
+|---|---|---|---|
+| c8a545c | Nothing | 3.62, 2.67, 2.53 | 2.95, 3.57, 4.23 |
+| 1c11965 | Both, on the same node | 3.80, 3.84, 3.95 | 3.36, 3.29, 2.97 |
 
 ## Outcomes
 

@@ -108,7 +108,8 @@ These runs shared four cores with the 3-node shards below and with other tests, 
 In the failure, `metadata.sqlite-shm fail_reads`, the node did not recover in its restart after `SIGBUS`. Its log was not kept.
 Three cases earlier, the same pool had survived `metadata.sqlite truncate_file`, and it had not restarted since.
 Those two cases alone reproduced the failure in 3 of 3 pools of six rounds, and in 0 of 2 pools of one round. In all three, the start found a damaged page and named the remedy, as it must.
-**The sweep is wrong here, and is not corrected:** it requires a recovery of a pool that still has an earlier case's damage.
+The sweep was wrong: it required a recovery of a pool that still had an earlier case's damage. Since 744c527 it takes a new pool there, which a second reader found as strict.
+On d5e196b all 126 cases passed: without a restart 48 recovered and 15 reported the cause, and with one 46 and 17.
 
 #### Three nodes in shards, with seed 3
 
@@ -125,6 +126,8 @@ Each recovered case replayed its round. The three interrupted pools and the fail
 In the failure, `blobs/pieces-v1/revision/*/* fail_reads` in round 23, site a got `audit_timeout`. The nodes' logs were not kept.
 The sweep resumes that site only after the damage, and scanned the node's memory mappings once for each of the 45 files. The site's next request completed about 93 s later; the timeout is 60 s.
 Since 56cc835 the sweep scans once for each case. The case then ran once, alone, in round 23 of a new pool, and recovered in 25 s.
+
+On ff3f4f8, five shards ran the other 170 cases, the failed one included. All recovered, and each pool's final replay matched. So each of the 279 cases has passed once.
 
 ## 2,000 rounds
 

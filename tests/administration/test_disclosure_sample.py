@@ -1,5 +1,6 @@
 """The base weights of the sample that ``site disclosure`` writes between rounds."""
 
+import os
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,10 @@ def test_sample_trains_from_the_target_of_a_pending_revert(tmp_path: Path, monke
         directory = pool.add_member("south")
         write_view_logs(directory / "logs.hdf5", 101, 64, 0)
         (directory / "site.toml").write_text('data = "logs.hdf5"\n[disclosure]\nmin_transition_count = 0\n')
+        for name in ("sample-killed", "sample-running"):
+            (directory / ".coframe-cache" / name).mkdir(parents=True)
+        os.utime(directory / ".coframe-cache" / "sample-killed", (0, 0))
         monkeypatch.setattr(LogContributor, "build_contribution", record_base_revision)
         invoke_command("site", "disclosure", "-d", directory, "--output-directory", tmp_path / "sample")
     assert base_revisions == [0]
+    assert [path.name for path in directory.glob(".coframe-cache/sample-*")] == ["sample-running"]

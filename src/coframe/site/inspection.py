@@ -1,8 +1,10 @@
 """What a site would disclose. It works while the daemon runs, and sends nothing but read requests."""
 
 import secrets
+import shutil
 import tempfile
-from contextlib import closing
+import time
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,6 +41,8 @@ from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
+
+MAX_TRACE_AGE_S = 24 * 3600
 
 
 @dataclass(frozen=True)
@@ -185,6 +189,14 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     )
 
 
+def _delete_stale_traces(cache_directory: Path) -> None:
+    """A trace that is newer than ``MAX_TRACE_AGE_S`` may belong to a running command."""
+    for path in cache_directory.glob("sample-*"):
+        with suppress(OSError):
+            if time.time() - path.stat().st_mtime > MAX_TRACE_AGE_S:
+                shutil.rmtree(path)
+
+
 async def write_sample_submission(
     pool: PoolClient, directory: Path, settings: SiteSettings, output_directory: Path
 ) -> list[Path]:
@@ -209,6 +221,7 @@ async def write_sample_submission(
     create_directory(output_directory, PRIVATE_DIRECTORY_MODE)
     # The trace has the training transitions, and a killed command leaves it behind.
     create_directory(cache_directory := directory / CACHE_DIRECTORY_NAME, PRIVATE_DIRECTORY_MODE)
+    _delete_stale_traces(cache_directory)
     try:
         with tempfile.TemporaryDirectory(prefix="sample-", dir=cache_directory) as trace_directory:
             job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
