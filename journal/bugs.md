@@ -152,7 +152,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | core-d 1 | fixed | [lost-reply-repeats-command](bug-lost-reply-repeats-command.md) | `node/cluster/test_restore.py`, `administration/test_repeated_commands.py`, `node/test_ledger.py` |
 | core-d 2 | fixed | [pending-revert-resets-history](bug-pending-revert-resets-history.md) | `administration/test_pending_revert.py` |
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
-| core-d 4 | open in part | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
+| core-d 4 | open in part | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py`, `node/test_round_clock.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
 | core-e 1 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | core-e 2 | fixed | [downloads-use-the-reserve](bug-downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
@@ -227,7 +227,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | found while fixing: Sites were sent away from a node that had just started | fixed | [starting-node-is-avoided](bug-starting-node-is-avoided.md) | `node/test_slow_nodes.py` |
 | found while testing: an archive option panics | fixed | [http-option-panics-in-archive](bug-http-option-panics-in-archive.md) | `storage/blobs/test_archive_options.py` |
 | guards 1 | fixed | [revoked-key-finishes-request](bug-revoked-key-finishes-request.md) | `node/test_member_writes.py`, `node/test_route_guards.py` |
-| guards 2, rounds 1, core 4 | open in part | [withheld-answer-credit](bug-withheld-answer-credit.md) | `deterministic/test_node_faults.py`, `node/test_transfer_monitor.py`, `node/test_round_timer.py` |
+| guards 2, rounds 1, core 4 | open in part | [withheld-answer-credit](bug-withheld-answer-credit.md) | `deterministic/test_node_faults.py`, `node/test_transfer_monitor.py`, `node/test_round_timer.py`, `known_issues/test_withheld_answers.py` |
 | guards 3, guards 5 | fixed | [invalid-json-blocks-workers](bug-invalid-json-blocks-workers.md) | `protocol/test_tolerant_decoding.py`, `node/test_route_guards.py` |
 | guards 4 (API side) | fixed | [unrecorded-answers](bug-unrecorded-answers.md) | `deterministic/test_node_faults.py` |
 | guards 4 (storage part) | fixed | [answers-use-the-reserve](bug-answers-use-the-reserve.md) | `storage/blobs/test_damage.py`, `node/test_ledger_catalog.py` |
@@ -261,7 +261,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | libaom false gaps | fixed | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | logs 1 | fixed | [bag-clock-step](bug-bag-clock-step.md) | `logs/test_bag_faults.py` |
 | logs 2 | fixed | [hdf5-external-links](bug-hdf5-external-links.md) | `logs/test_hdf5_links.py` |
-| logs 3 | open in part | [lerobot-contradictory-metadata](bug-lerobot-contradictory-metadata.md) | `logs/test_lerobot_alignment.py` |
+| logs 3 | open in part | [lerobot-contradictory-metadata](bug-lerobot-contradictory-metadata.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | logs 4, 15 | fixed | [lerobot-misaligned-frames](bug-lerobot-misaligned-frames.md) | `logs/test_lerobot_alignment.py` |
 | logs 5 | fixed | [video-topic-corrupt-frames](bug-video-topic-corrupt-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
 | logs 6 | fixed | [video-topic-corrupt-frames](bug-video-topic-corrupt-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
@@ -340,7 +340,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | operator review 1 | fixed | [trusted-disks-unordered-reinstatement](bug-trusted-disks-unordered-reinstatement.md) | `node/cluster/test_old_disks.py` |
 | operator review 2 | fixed | [repeated-reinstatement](bug-repeated-reinstatement.md) | `administration/test_repeated_commands.py` |
 | operator review 3 | fixed | [round-age-after-restore](bug-round-age-after-restore.md) | `node/cluster/test_restore.py` |
-| operator review 4 | open in part | [wrong-archive-answers-not-found](bug-wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py` |
+| operator review 4 | open in part | [wrong-archive-answers-not-found](bug-wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
 | operator review: false loss | fixed | [wrong-archive-counts-loss](bug-wrong-archive-counts-loss.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
 | operator-c 1 | fixed | [margin-after-replace-node](bug-margin-after-replace-node.md) | `administration/test_node_replacement.py` |
 | operator-c 2 | fixed | [new-node-has-stale-storage-settings](bug-new-node-has-stale-storage-settings.md) | `administration/test_node_replacement.py`, `node/cluster/test_backup.py` |
@@ -424,7 +424,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass guards 1 | fixed | [interrupted-reissue](bug-interrupted-reissue.md) | `node/test_member_writes.py` |
 | second-pass guards 2 | fixed | [sites-keep-removed-addresses](bug-sites-keep-removed-addresses.md) | `site/test_node_addresses.py` |
 | second-pass guards 3 | fixed | [restart-hides-dead-node](bug-restart-hides-dead-node.md) | `node/test_worker_restarts.py` |
-| second-pass logs 1, 9 | open in part | [decimated-vp9-topic](bug-decimated-vp9-topic.md) | `logs/test_bag_faults.py` |
+| second-pass logs 1, 9 | open in part | [decimated-vp9-topic](bug-decimated-vp9-topic.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | second-pass logs 2, 6 | fixed | [clock-step-at-irregular-rates](bug-clock-step-at-irregular-rates.md) | `logs/test_bag_faults.py` |
 | second-pass logs 3, 7 | fixed | [unit-check-and-idle-robots](bug-unit-check-and-idle-robots.md) | `logs/test_mixed_logs.py` |
 | second-pass logs 4 | fixed | [hdf5-linked-attributes](bug-hdf5-linked-attributes.md) | `logs/test_hdf5_links.py` |
@@ -440,7 +440,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass rounds 2 (overload excuses a withheld answer) | open in part | [overload-excuses-withheld-answer](bug-overload-excuses-withheld-answer.md) | `deterministic/test_withheld_answers.py`, `protocol/test_standings.py`, `known_issues/test_withheld_answers.py`, `known_issues/test_old_formats.py` |
 | second-pass site 1 (one frozen camera) | fixed | [one-frozen-camera](bug-one-frozen-camera.md) | `logs/test_camera_variety.py` |
 | second-pass site 2 (answers cannot resume) | fixed | [answers-cannot-resume](bug-answers-cannot-resume.md) | `node/test_resumed_answers.py` |
-| short clock steps, late writes | open in part | [short-clock-step-among-irregular-frames](bug-short-clock-step-among-irregular-frames.md) | `logs/test_bag_faults.py` |
+| short clock steps, late writes | open in part | [short-clock-step-among-irregular-frames](bug-short-clock-step-among-irregular-frames.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | site 1, configurations 5, site lead (genesis configuration) | fixed | [min-quorum-pinned-too-low](bug-min-quorum-pinned-too-low.md) | `site/test_limits.py`, `site/test_enrollment.py` |
 | site 2, pilot 7 | fixed | [pending-delta-ignores-limits](bug-pending-delta-ignores-limits.md) | `site/test_limits.py` |
 | site 3, site 14, first-pass clients 13 | fixed | [failed-rescan-persists](bug-failed-rescan-persists.md) | `site/test_local_faults.py` |
@@ -459,7 +459,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | site 17 | fixed | [killed-export-leaves-file](bug-killed-export-leaves-file.md) | `site/test_local_faults.py` |
 | site 18, pilot 11 | fixed | [site-replay-omits-aborted-round](bug-site-replay-omits-aborted-round.md) | `administration/test_delta_access.py` |
 | site 19, pilot 15 | fixed | [python-api-raises-numpy-errors](bug-python-api-raises-numpy-errors.md) | `model/test_export.py` |
-| site directory sweep | open in part | [unnamed-damaged-site-files](bug-unnamed-damaged-site-files.md) | `site/test_directory_sweep.py` |
+| site directory sweep | open in part | [unnamed-damaged-site-files](bug-unnamed-damaged-site-files.md) | `site/test_directory_sweep.py`, `site/test_damaged_round_files.py` |
 | site directory sweep: limits | open in part | [damaged-limit-is-obeyed](bug-damaged-limit-is-obeyed.md) | `site/test_settings_copy.py`, `site/test_directory_sweep.py` |
 | site directory sweep: settings | open in part | [unreadable-settings-time-out-audit](bug-unreadable-settings-time-out-audit.md) | `site/test_directory_sweep.py`, `site/test_settings_copy.py` |
 | site leads (--follow batches, --auditor-key) | fixed | [auditor-never-catches-up](bug-auditor-never-catches-up.md) | `administration/test_delta_access.py` |
@@ -506,6 +506,6 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | trace review 3 | fixed | [trace-changes-during-answer](bug-trace-changes-during-answer.md) | `site/test_changing_trace.py` |
 | trace review 4 | fixed | [upgraded-site-withholds-last-answer](bug-upgraded-site-withholds-last-answer.md) | `site/test_changing_trace.py` |
 | trace review 5 | fixed | [changed-manifest-fails-audit](bug-changed-manifest-fails-audit.md) | `site/test_changing_trace.py` |
-| VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
+| VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | X1 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | X2 to X12 | text corrected | [documented-limits](bug-documented-limits.md) | None |
