@@ -7,3 +7,4 @@
 - **Fix:** `tests/deterministic/test_flapping_node.py` requires `audit_timeout` in round 1 with the same policy and pauses, in virtual time, for each of the three nodes. `tests/system/test_schedule.py` keeps its workload and every other assertion.
 - **Not chosen:** giving no time back for a node that has flapped before. A site that can reach only that node would get an offense.
 - **Cost:** real processes may give either verdict in round 1.
+- **Second reading:** a model that did not write it accepted it. The replacement catches 6 of its 9 mutations; the old test also missed two of the others, and was not run on the third. The failed run's logs have no heartbeats, so its cause is inferred.

@@ -239,6 +239,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
 | intermittent hang on 2 cores | fixed | [tests-inherit-real-time-priority](bug-tests-inherit-real-time-priority.md) | `conftest.py`, `deployment/test_scheduling_policy.py` |
+| intermittent test of a flapping node | fixed | [flapping-test-depends-on-load](bug-flapping-test-depends-on-load.md) | `deterministic/test_flapping_node.py`, `system/test_schedule.py` |
 | intermittent test of a stalled etcd | fixed | [readiness-waits-for-etcd](bug-readiness-waits-for-etcd.md) | `node/test_readiness.py`, `deterministic/test_stalled_metadata.py` |
 | intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
 | intermittent test of the download | fixed | [download-timeout-overflow](bug-download-timeout-overflow.md) | `logs/test_encoder_download.py` |

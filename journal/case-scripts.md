@@ -13,6 +13,21 @@ The reports on 0.3.0 came with scripts, which are not in this repository. A scri
 One pass proves little where the bug needs a race: guards 5 and 9, node-changes 5 and 10, storage 7, site 5 and pilot 9 can exit 0 on 0.3.0 too.
 One more, `reconcile_never_finishes.py` of scale 2, ran only on 0c052ed and exited 0. The counts exclude it, the campaigns, the dashboard's manual steps, dependencies 5 and 6, and the variants that a script's options select.
 
+## The last run
+
+All 153 ran again on f83b481, and the copies on 1008c83. In between, only the site's choice of inputs and the deletion of sample traces changed.
+
+| Scripts | Result |
+|---|---|
+| 132 | Exit 0 |
+| 2 | Configurations 3 and guards 9 timed out in their setup under load, and exited 0 in one unchanged rerun. |
+| 17 | A fix makes the setup impossible, and the copy exits 0. These are the 16 below, and site 3. |
+| 2 | Exit 1: the open bugs cluster 4 and cluster 9 |
+
+The script of site 3, `rescan_never_recovers.py`, waits for a mismatch that no longer occurs: the site leaves the other robot's recordings out. Its copy also moves `day-1` away while they are there.
+That copy exits 1 on 0.3.0, and a second reader found it as strict. The three copies with an archive's `v1/` for scripts that exit 0 passed too, as did dependencies 6.
+Dependencies 5 needs etcd 3.5, and has never run. `reconcile_never_finishes.py` was not repeated.
+
 ## Runs that did not exit 0
 
 | ID | Script | First run | Cause | Unchanged reruns |

@@ -99,6 +99,17 @@ The maintainers ran these on the same machine, with unchanged limits:
 | `momentum` with the corrected check; `members`, `rosters`; `upgrade` from 0.1.0 and 0.2.0 | `10388fd` | Passed |
 | `campaign restarts` and `resizing` | `e1ce2b6` | Passed |
 | `campaign links`, 7 nodes, seeds 44 and 101 to 106, at load averages of 60 to 150 | `e1ce2b6` | Five passed. **Seeds 102 and 104 failed** the schedule, with up to 56.5 and 47.4 s between openings, and accepted every honest delta. |
+| `campaign links`, 7 nodes, seeds 102 and 107; `campaign upgrade` from 0.2.0; `members` | `5d56036` | Passed |
+| `campaign links`, 7 nodes, seeds 44, 111 to 117, 102 and 104, at load averages of 60 to 120 | `3b8451f` | Passed, 10 of 10 consecutive runs |
+| `campaign links` (seed 119), `restarts`, `resizing`, `margins`, `pairs`, and `upgrade` from 0.2.0 and 0.3.0 | `403abf0` | Passed |
+| `members`, `momentum`, `rosters`, `mistakes`; `upgrade` from 0.1.0 and 0.2.0 | `403abf0` | Passed |
+| The retry-storm, resubmission and deadline workloads, and `default-schedule` | `403abf0` | Passed |
+| The restore campaign, 50 sequences | `403abf0` | Passed |
+| The rounds report's fault campaign: 3, 5 and 7 nodes (seeds 401 to 403), and its two sweeps (405, 406) | `403abf0` | Passed, after first starts in a wrongly prepared network namespace had failed at once |
+| The same with faults on a majority (404) | `403abf0` | **Failed**: one honest straggler was `late` in round 8. No receipt was lost. |
+
+In that round, an API worker was paused from before the opening until after the deadline, and two other nodes were then cut off from the sites. The run's logs were not kept, and a repetition that kept them passed,
+so the cause is unknown. The workloads `double-faults`, `local-faults` and those of the `full` preset's faults, and `mutate`, were not repeated on `403abf0`.
 
 Both failures of `links` overlapped a test suite with [real-time priority](bug-tests-inherit-real-time-priority.md), which is a likely cause but not a proven one. The reductions that published took at most 3.2 s.
 

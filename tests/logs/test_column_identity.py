@@ -273,3 +273,17 @@ async def test_site_uses_its_camera_again_when_an_absent_data_set_returns(tmp_pa
     select_logs(tmp_path, stem, 100)
     (tmp_path / "absent").rename(logs_directory / "sorting")
     assert select_logs(tmp_path, stem, 100).selected_cameras == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recordings-change-inputs.md")
+async def test_site_uses_its_camera_again_after_all_of_its_data_sets_were_absent(tmp_path):
+    stem, logs_directory = fit_stem(tmp_path / "public"), tmp_path / "logs"
+    write_data_set(logs_directory / "picking", episode_count=3, camera="cam_high")
+    expected = select_logs(tmp_path, stem, 100).selected_cameras
+    with closing(SiteStore(tmp_path)) as store:
+        await store.update_state(last_committed_round=1)
+    write_data_set(logs_directory / "stacking", episode_count=4, camera="wrist")
+    (logs_directory / "picking").rename(tmp_path / "absent")
+    select_logs(tmp_path, stem, 100)
+    (tmp_path / "absent").rename(logs_directory / "picking")
+    assert select_logs(tmp_path, stem, 100).selected_cameras == expected
