@@ -10,9 +10,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.read_tokens import create_read_token
-from coframe.site.credentials import Credentials
 from coframe.testbed.options import SimulationOptions
 from coframe.testbed.runner import open_simulation
 from coframe.testbed.workload import Workload

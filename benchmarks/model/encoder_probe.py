@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.datasets import LogOptions, Logs, LogSource, open_logs, read_public_data
 from coframe.model.data import EpisodeSource
 from coframe.model.export import export_model
 from coframe.model.formats import BIAS_INPUT
@@ -25,7 +26,6 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData
-from coframe.site.logs import LogOptions, Logs, LogSource, open_logs, read_public_data
 
 SITE_COUNT = 4
 PROBE_FRAME_STRIDE = 15

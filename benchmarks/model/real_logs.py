@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.datasets import LogSource, open_logs, read_public_data
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.formats import BIAS_INPUT
 from coframe.model.step_table import BATCH_SIZE
@@ -25,7 +26,6 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData
-from coframe.site.logs import LogSource, open_logs, read_public_data
 
 # Indices of the public episodes, of each site's episode, and of the held-out episode.
 SPLITS = [([0, 1], [2], [4], [5], [3]), ([4, 5], [0], [1], [2], [3]), ([2, 3], [0], [4], [5], [1])]

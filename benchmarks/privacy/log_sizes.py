@@ -15,12 +15,12 @@ import numpy as np
 
 from benchmarks.privacy.recovery import Attacker, Score, print_scores
 from benchmarks.privacy.scenarios import Frames, Site, create_definition, read_logged_episodes, run_rounds
+from coframe.datasets import open_logs, read_public_data
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.public_data import PublicData
-from coframe.site.logs import open_logs, read_public_data
 
 PUBLIC_EPISODE_COUNT, SCORED_EPISODE_COUNT = 4, 4
 

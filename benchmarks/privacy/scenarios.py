@@ -9,6 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from coframe.aggregation.definition import PoolDefinition
+from coframe.datasets import Logs, open_logs, read_public_data
+from coframe.datasets.clips import ClipReader
+from coframe.datasets.steps import Step
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.formats import BIAS_INPUT
 from coframe.model.stem import Stem, center_pixels
@@ -19,9 +22,6 @@ from coframe.simulation.federation import Federation, TrainingSite, create_plain
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
-from coframe.site.logs import Logs, open_logs, read_public_data
-from coframe.site.logs.clips import ClipReader
-from coframe.site.logs.steps import Step
 
 REVISION_SITE_COUNT = 4
 

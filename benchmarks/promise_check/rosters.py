@@ -20,7 +20,7 @@ CHECKPOINT_TIMEOUT_S = 20  # Sites update it every 15 s.
 *HONEST_SITES, REVOKED_SITE, FORGING_SITE = SITE_NAMES
 FORGE_ANSWERS = """
 from coframe.cli.main import main
-from coframe.site.transport import PoolClient
+from coframe.client.transport import PoolClient
 send_answer = PoolClient.send_answer
 PoolClient.send_answer = lambda self, number, index, answer: send_answer(self, number, index, bytes(answer)[::-1])
 main()

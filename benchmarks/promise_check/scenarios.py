@@ -19,7 +19,7 @@ SITE_EPISODES = {"north": 31, "east": 59, "west": 82}
 KILL_AFTER_CALL = """
 import os, sys
 from coframe.cli.main import main
-from coframe.site.transport import PoolClient
+from coframe.client.transport import PoolClient
 name, _, argument_text = sys.argv.pop(1).partition(" ")
 method = getattr(PoolClient, name)
 async def call_and_kill(*arguments, **options):

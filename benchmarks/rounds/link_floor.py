@@ -9,7 +9,7 @@ from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 
-from coframe.site.link import BURST_DURATION_S
+from coframe.client.link import BURST_DURATION_S
 from coframe.testbed.history import RequestEnded, RunStarted, read_history
 from coframe.testbed.population import SiteProfile, draw_population
 from coframe.testbed.summary import HOLDER_FRACTION, compute_quantile

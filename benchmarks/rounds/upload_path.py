@@ -24,6 +24,9 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
+from coframe.client.credentials import Credentials
+from coframe.client.node_monitor import NodeMonitor
+from coframe.client.transport import ClientOptions, Exchange, PoolClient
 from coframe.node.node_directory import get_node_directory
 from coframe.node.settings import NodeOptions, read_settings
 from coframe.protocol.encoding import hash_bytes, hash_message
@@ -33,9 +36,6 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.site.credentials import Credentials
-from coframe.site.node_monitor import NodeMonitor
-from coframe.site.transport import ClientOptions, Exchange, PoolClient
 
 LINK_QUEUE_S = 0.03
 

@@ -13,6 +13,7 @@ import numpy as np
 from benchmarks.site_models import views
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.datasets import LogSource, open_logs, read_public_data
 from coframe.model.data import Episodes, EpisodeSource, Transitions, interleave_episodes
 from coframe.model.formats import Int32Array
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
@@ -23,7 +24,6 @@ from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem
 from coframe.site.action_rotation import ActionMap, fit_action_map, map_episodes, map_transitions, select_action_map
 from coframe.site.fine_tuning import fine_tune_weights
-from coframe.site.logs import LogSource, open_logs, read_public_data
 
 MODEL = MODEL_PRESETS["small"]
 VIEW_COUNT = 20

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
+from coframe.datasets import open_logs
 from coframe.simulation.warehouse import FRAME_SIZE, RawEpisodes, generate_raw_episodes
-from coframe.site.logs import open_logs
 
 REAL_FRAME_SIZE = 48, 64
 REAL_PUBLIC_EPISODE_COUNT = 13

@@ -16,7 +16,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from coframe.site.logs import open_logs
+from coframe.datasets import open_logs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import open_site_logs
 

@@ -8,13 +8,13 @@ from pathlib import Path
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
+from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient
 from coframe.node.settings import NodeOptions
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.site.credentials import Credentials
-from coframe.site.transport import PoolClient
 
 REPEAT_COUNT = 3
 

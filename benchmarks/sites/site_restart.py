@@ -18,12 +18,12 @@ import pyarrow
 import pyarrow.parquet as parquet
 import structlog
 
+from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.frame_encoder import FrameEncoder
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TRANSITION_COUNT
-from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
 

@@ -24,18 +24,18 @@ from aiohttp import web
 from coframe.admin.pki import create_authority, issue_certificate
 from coframe.aggregation.huffman_update import HuffmanCodec
 from coframe.aggregation.update import OuterStep
+from coframe.client import attempt as attempt_module
+from coframe.client.connection import Request
+from coframe.client.credentials import Credentials
+from coframe.client.link import MAX_CHUNK_BYTES, MAX_TLS_CHUNK_BYTES
+from coframe.client.transport import PoolClient
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.signatures import SigningKey
-from coframe.site import attempt as attempt_module
-from coframe.site.connection import Request
-from coframe.site.credentials import Credentials
-from coframe.site.link import MAX_CHUNK_BYTES, MAX_TLS_CHUNK_BYTES
 from coframe.site.payload_file import PAYLOAD_FILE_NAME, write_payload
-from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
 
 REPEAT_COUNT = 7

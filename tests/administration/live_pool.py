@@ -18,6 +18,8 @@ from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.cli.syntax.root import ROOT_GROUP
+from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.transport import PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, RoundVersion
@@ -29,10 +31,8 @@ from coframe.simulation.genesis import create_pool_definition, get_cache_directo
 from coframe.simulation.warehouse import generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contribution, Contributor, TrainingJob
-from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from coframe.site.transport import PoolClient
 
 T = TypeVar("T")
 

@@ -11,6 +11,7 @@ from contextlib import suppress
 import pytest
 
 from coframe.aggregation.payload import get_payload_size
+from coframe.client.credentials import load_credentials
 from coframe.node.api.application import ROUTES
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
@@ -19,7 +20,6 @@ from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.rounds import Commitment, hash_round_secret
 from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import load_credentials
 from tests.administration.live_pool import LivePool, create_definition, start_pool
 
 pytestmark = pytest.mark.xdist_group("access")

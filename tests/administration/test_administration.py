@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.cli.syntax.root import ROOT_GROUP
+from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Roster
@@ -20,8 +22,6 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials, load_credentials
-from coframe.site.transport import PoolClient
 from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.live_pool import (
     OPEN_GATES,

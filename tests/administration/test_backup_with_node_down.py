@@ -6,14 +6,14 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coframe.admin.backup import _BlobCopier
+from coframe.client.attempt import Attempt
+from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import get_blob_path
-from coframe.site.attempt import Attempt
-from coframe.site.credentials import Credentials
-from coframe.site.transport import PoolClient
 
 CONTENT = b"payload"
 BLOB = describe_blob(BlobKind.SUBMISSION, 2, CONTENT)

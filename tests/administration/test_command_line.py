@@ -16,10 +16,10 @@ from coframe.cli.client import choose_source
 from coframe.cli.output import MAX_RICH_ROW_COUNT, print_table
 from coframe.cli.syntax.commands import LazyCommand
 from coframe.cli.syntax.root import ROOT_GROUP
+from coframe.client.credentials import Credentials, save_credentials
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import PoolIdentity, Role
 from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import Credentials, save_credentials
 from coframe.testbed.options import ReplayMode
 from tests.administration.live_pool import invoke_command
 
@@ -99,4 +99,4 @@ def test_configure_imports_no_log_reader_and_no_genesis() -> None:
     arguments = [sys.executable, "-c", "import sys, coframe.cli.pool.configure; print(*sys.modules)"]
     modules = set(subprocess.run(arguments, capture_output=True, text=True, check=True).stdout.split())
     assert "coframe.cli.pool.configure" in modules
-    assert modules.isdisjoint({"coframe.site.logs", "coframe.simulation.genesis"})
+    assert modules.isdisjoint({"coframe.datasets", "coframe.simulation.genesis"})

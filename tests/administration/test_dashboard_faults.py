@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
+from coframe.client.credentials import load_credentials
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import load_credentials
 from coframe.storage.blobs import get_submission_directory
 from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.browser import list_texts, log_in, wait_for_text

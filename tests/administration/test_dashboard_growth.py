@@ -8,7 +8,7 @@ from selenium.common.exceptions import WebDriverException
 from selenium.webdriver import Chrome
 
 from coframe.admin import node_changes
-from coframe.site.transport import PoolClient
+from coframe.client.transport import PoolClient
 from tests.administration.browser import log_in, wait_for_text
 from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
 from tests.node.cluster.fault_scenarios import RESIZE_TIMEOUT_S

@@ -10,15 +10,15 @@ import pytest
 from msgspec.structs import replace
 from selenium.webdriver import Chrome
 
-from coframe.node.dashboard import restarts
+from coframe.client.transport import PoolClient
 from coframe.node.dashboard import status as pool_status
 from coframe.node.dashboard.pages import Pages
 from coframe.node.dashboard.round_index import RoundIndex
+from coframe.node.health import restarts
 from coframe.node.rounds.progress import Routing
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import ZERO_DIGEST, RoundRecord, RoundReport
-from coframe.site.transport import PoolClient
 from tests.administration.browser import list_texts, log_in, wait_for_text
 from tests.administration.live_pool import (
     OPEN_GATES,

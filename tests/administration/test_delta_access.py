@@ -14,6 +14,9 @@ import pytest
 from aiohttp import ClientHandlerType, ClientRequest, ClientResponse
 from msgspec.structs import replace
 
+from coframe.client.attempt import ClientState
+from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
@@ -28,13 +31,10 @@ from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
-from coframe.site.attempt import ClientState
-from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.settings import load_settings
 from coframe.site.state import HistoryEntry, SiteStore
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool

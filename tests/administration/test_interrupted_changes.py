@@ -10,13 +10,13 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool, read_target_settings
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.pool import nodes
-from coframe.node.dashboard.durability import assess_durability
+from coframe.client.credentials import load_credentials, save_node_urls
+from coframe.client.transport import PoolClient
+from coframe.node.health.durability import assess_durability
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeSet, NodeSetStatus, NodeStorage
 from coframe.protocol.status import STATUS_PATH, Durability, MaintenanceStatus, NodeHealth, NodeStatus
-from coframe.site.credentials import load_credentials, save_node_urls
-from coframe.site.transport import PoolClient
 from coframe.storage.blobs.status import build_unchecked_status
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 

@@ -8,12 +8,12 @@ from aiohttp.test_utils import TestServer
 
 from coframe.admin.node_changes import remove_nodes
 from coframe.admin.pool_directory import create_pool
+from coframe.client.transport import PoolClient
 from coframe.node.settings import read_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.nodes import NodeSetStatus
 from coframe.protocol.releases import RELEASE_HEADER
-from coframe.site.transport import PoolClient
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 
 

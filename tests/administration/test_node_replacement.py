@@ -9,16 +9,16 @@ from msgspec.structs import replace
 from coframe.admin import node_changes
 from coframe.admin.pool_directory import create_pool
 from coframe.cli.pool import nodes
-from coframe.node.dashboard.durability import assess_durability
+from coframe.client.transport import PoolClient
 from coframe.node.etcd import supervisor_api
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses, serve_supervisor_api
+from coframe.node.health.durability import assess_durability
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import build_address, read_settings_file, save_settings
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet, NodeStorage
 from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
-from coframe.site.transport import PoolClient
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.status import build_unchecked_status
 from tests.administration.test_interrupted_changes import RecodingPool

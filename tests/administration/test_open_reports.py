@@ -4,6 +4,8 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.client.attempt import Attempt
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.entry_proofs import EntryIndex
@@ -11,10 +13,8 @@ from coframe.protocol.errors import IntegrityError, Reason, UnavailableError
 from coframe.protocol.members import Standing
 from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Refusal, Submission, Verdict
-from coframe.site.attempt import Attempt
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
 from tests.administration.test_delta_access import is_readable, run_replay
 from tests.node.api_pool import expect_refusal

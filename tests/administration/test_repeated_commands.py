@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterator
 
 import pytest
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
 
 SEND_REQUEST = PoolClient.request

@@ -9,6 +9,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.gate_config import GateHistory
@@ -16,7 +17,6 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import PreRevertState, RoundReport
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import check_succession
-from coframe.site.transport import PoolClient
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
 

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from coframe.client.transport import PoolClient
 from coframe.model.data import Transitions
 from coframe.node.api.application import ROUTES
 from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
@@ -28,7 +29,6 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
 from coframe.site.contributor import Contributor, TrainingJob
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,

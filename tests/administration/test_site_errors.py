@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.credentials import load_credentials
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import encode_message, hash_bytes
@@ -17,7 +18,6 @@ from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
-from coframe.site.credentials import load_credentials
 from coframe.site.settings import load_settings
 from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 from tests.site.view_logs import measure_export, write_view_logs

@@ -13,6 +13,7 @@ from types import ModuleType, SimpleNamespace
 from structlog._config import BoundLoggerLazyProxy
 
 from coframe.aggregation.rules import CombiningRules
+from coframe.client.http_session import create_session, measure_receive_idle_time
 from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import RoundFormat
@@ -20,7 +21,6 @@ from coframe.formats.loading import ContextLoader
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.site.http_session import create_session, measure_receive_idle_time
 from tests.deterministic import control
 from tests.deterministic.evaluation import ANSWER_SIZE, PAYLOAD_SIZE, SimulatedLoader
 from tests.deterministic.loop import PROCESS, VirtualLoop

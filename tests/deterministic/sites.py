@@ -7,14 +7,14 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 from yarl import URL
 
+from coframe.client.credentials import Credentials
+from coframe.client.http_session import transport_observer
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
-from coframe.site.credentials import Credentials
-from coframe.site.http_session import transport_observer
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.deterministic.checker import Checker
 from tests.deterministic.evaluation import (
     ALIGNED_TAG,

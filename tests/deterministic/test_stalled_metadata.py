@@ -5,12 +5,12 @@ import math
 
 import pytest
 
+from coframe.client import attempt
+from coframe.client.watchdog import Watchdog
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.site import attempt
-from coframe.site.watchdog import Watchdog
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.etcd import STATUS_TIMEOUT_S
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S

@@ -1,6 +1,6 @@
 import pytest
 
-from coframe.site.logs import Logs
+from coframe.datasets import Logs
 
 
 @pytest.fixture

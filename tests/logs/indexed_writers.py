@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.parquet as parquet
 from av.video.frame import PictureType
 
-from coframe.site.logs import LogError, LogOptions, open_logs
-from coframe.site.logs.clips import ClipReader
-from coframe.site.logs.steps import Step
+from coframe.datasets import LogError, LogOptions, open_logs
+from coframe.datasets.clips import ClipReader
+from coframe.datasets.steps import Step
 from tests.logs import bag_writers
 from tests.logs.test_damaged_logs import CODECS
 

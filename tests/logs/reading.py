@@ -5,7 +5,7 @@ import json
 from click.testing import CliRunner
 
 from coframe.cli.syntax.root import ROOT_GROUP
-from coframe.site.logs import LogOptions, open_logs
+from coframe.datasets import LogOptions, open_logs
 
 
 def run_data_command(*arguments):

@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from coframe.site.logs import LogError, open_logs
-from coframe.site.logs.images import decode_image
-from coframe.site.logs.ros.av1 import OrderHints, _SequenceHeader, has_sequence_header
-from coframe.site.logs.ros.camera import _convert_video_frame, convert_raw_image
-from coframe.site.logs.ros.clock import find_repeated_intervals
+from coframe.datasets import LogError, open_logs
+from coframe.datasets.images import decode_image
+from coframe.datasets.ros.av1 import OrderHints, _SequenceHeader, has_sequence_header
+from coframe.datasets.ros.camera import _convert_video_frame, convert_raw_image
+from coframe.datasets.ros.clock import find_repeated_intervals
 from tests.logs import bag_writers
 from tests.logs.indexed_writers import (
     BAG_WRITERS,

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, open_logs
 from coframe.model.stem import resize_frames
-from coframe.site.logs import LogError, LogOptions, open_logs
 from tests.logs import writers
 from tests.logs.bag_writers import COMPRESSED_IMAGE, IMAGE, build_raw_image, build_twist, encode_video, write_mcap
 from tests.logs.reading import read_episodes

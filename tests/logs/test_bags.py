@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 import zstandard
 
+from coframe.datasets import LogError, LogOptions, open_logs
 from coframe.model.stem import resize_frames
-from coframe.site.logs import LogError, LogOptions, open_logs
 from tests.logs import bag_writers, writers
 from tests.logs.bag_writers import CONTAINERS, build_joint_state, build_twist, list_images, write_mcap
 from tests.logs.reading import inspect_logs, read_episodes
@@ -96,7 +96,7 @@ def test_frames_are_dropped_while_a_periodic_command_is_silent(tmp_path):
 
 @pytest.mark.parametrize("survey_message_count", [4096, 4])
 def test_frames_are_dropped_while_one_of_two_publishers_is_silent(tmp_path, monkeypatch, survey_message_count):
-    monkeypatch.setattr("coframe.site.logs.ros.signals._MAX_SURVEY_MESSAGE_COUNT", survey_message_count)
+    monkeypatch.setattr("coframe.datasets.ros.signals._MAX_SURVEY_MESSAGE_COUNT", survey_message_count)
     arm = [build_joint_state(100 * index, {"elbow": index}) for index in range(60)]
     base = [build_joint_state(100 * index, {"wheel": index}) for index in (*range(10), *range(40, 60))]
     gripper = [build_joint_state(0, {"gripper": 1})]

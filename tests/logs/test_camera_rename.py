@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, match_logs, open_logs, read_public_data
 from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.site.logs import LogError, LogOptions, match_logs, open_logs, read_public_data
 from tests.logs import test_mixed_logs, writers
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 

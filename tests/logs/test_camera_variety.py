@@ -5,10 +5,10 @@ from contextlib import closing, nullcontext
 import numpy as np
 import pytest
 
+from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.variety import InsufficientVarietyError, check_camera_variety, compute_thumbnails
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
 from tests.logs.two_arms import JOINTS, create_episode, write_logs

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.site.logs import LogError, LogOptions, disk_cache, episode_keys, open_logs
+from coframe.datasets import LogError, LogOptions, disk_cache, episode_keys, open_logs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
 from tests.logs.bag_writers import build_twist, list_images, write_mcap

@@ -7,9 +7,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs, open_site_logs
 from coframe.site.state import SiteStore

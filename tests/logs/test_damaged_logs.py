@@ -7,10 +7,10 @@ import av
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogError, LogOptions, open_logs
-from coframe.site.logs.lerobot_reader import _decode_video
-from coframe.site.logs.ros.container import Channel
-from coframe.site.logs.ros.decoding import decode_message
+from coframe.datasets import LogError, LogOptions, open_logs
+from coframe.datasets.lerobot_reader import _decode_video
+from coframe.datasets.ros.container import Channel
+from coframe.datasets.ros.decoding import decode_message
 from tests.logs import writers
 from tests.logs.bag_writers import COMPRESSED_IMAGE, build_twist, encode_video, write_mcap
 from tests.logs.reading import inspect_logs

@@ -6,15 +6,15 @@ import h5py
 import numpy as np
 import pytest
 
+from coframe.datasets import LogOptions, LogSource, open_logs
+from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.held_out import HeldOutSplit
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogOptions, LogSource, open_logs
-from coframe.site.logs.disk_cache import DiskCache
-from coframe.site.logs.held_out import HeldOutSplit
 
 
 def test_repeated_fills_reach_the_distinct_transitions_among_cached_duplicates(tmp_path, monkeypatch):
-    monkeypatch.setattr("coframe.site.logs.source.MINIMUM_TRANSITION_COUNT", 1)
+    monkeypatch.setattr("coframe.datasets.source.MINIMUM_TRANSITION_COUNT", 1)
     generator, path = np.random.default_rng(0), tmp_path / "logs.hdf5"
     with h5py.File(path, "w") as file:
         for index in range(200):
@@ -42,7 +42,7 @@ def create_source(directory, **options):
 
 
 def test_restarted_source_fills_its_buffer_from_cached_duplicates(tmp_path, monkeypatch):
-    monkeypatch.setattr("coframe.site.logs.source.MINIMUM_TRANSITION_COUNT", 1)
+    monkeypatch.setattr("coframe.datasets.source.MINIMUM_TRANSITION_COUNT", 1)
     write_episodes(tmp_path, range(200), 10)
     cache, counts = DiskCache(tmp_path / "features.sqlite", 1 << 30), []
     for index in range(4):

@@ -17,6 +17,10 @@ from PIL import Image
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.aggregation.assets import decode_assets
+from coframe.client.credentials import load_credentials
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import PoolClient
+from coframe.datasets import LogError, LogOptions, open_logs, read_public_data
 from coframe.model.formats import BIAS_INPUT
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.model.stem import resize_frames
@@ -24,13 +28,9 @@ from coframe.model.world_model import WorldModel
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site import encoder_process
-from coframe.site.credentials import load_credentials
 from coframe.site.encoder_process import IsolatedEncoder
-from coframe.site.logs import LogError, LogOptions, open_logs, read_public_data
-from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
-from coframe.site.transport import PoolClient
 from tests.logs.test_pool_inputs import POOL_CONFIGURATION, join_site
 from tests.logs.two_arms import create_episode, write_logs
 from tests.site.test_commands import invoke_command, run_command

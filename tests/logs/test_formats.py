@@ -9,9 +9,9 @@ import numpy as np
 import pyarrow.parquet as parquet
 import pytest
 
+from coframe.datasets import LogError, LogOptions, open_logs
+from coframe.datasets.images import decode_image
 from coframe.model.stem import resize_frames
-from coframe.site.logs import LogError, LogOptions, open_logs
-from coframe.site.logs.images import decode_image
 from tests.logs import writers
 from tests.logs.reading import inspect_logs, read_episodes, run_data_command
 
@@ -226,7 +226,7 @@ def test_worker_processes_give_the_serial_result(tmp_path, monkeypatch):
     writers.write_ros2_mcap(tmp_path)
     (tmp_path / "bag_0.mcap").rename(tmp_path / "shift.mcap")
     (tmp_path / "episode_20.hdf5").write_bytes(b"corrupt")
-    monkeypatch.setattr("coframe.site.logs.workers._SERIAL_DURATION_S", 0)
+    monkeypatch.setattr("coframe.datasets.workers._SERIAL_DURATION_S", 0)
     reports = []
     for core_count in (1, 2):
         monkeypatch.setattr("coframe.cli.data.count_available_cores", partial(int, core_count))

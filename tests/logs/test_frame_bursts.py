@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from coframe.site.logs import open_logs
-from coframe.site.logs.clips import ClipReader
-from coframe.site.logs.steps import Step
+from coframe.datasets import open_logs
+from coframe.datasets.clips import ClipReader
+from coframe.datasets.steps import Step
 from tests.logs.bag_writers import build_twist, list_images, write_mcap
 from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, draw_frames, list_image_messages
 

@@ -7,8 +7,8 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogError, LogOptions, open_logs
-from coframe.site.logs.disk_cache import DiskCache
+from coframe.datasets import LogError, LogOptions, open_logs
+from coframe.datasets.disk_cache import DiskCache
 from tests.logs import writers
 from tests.logs.indexed_writers import draw_frames, read_frame_ids
 

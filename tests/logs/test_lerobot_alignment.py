@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as parquet
 import pytest
 
-from coframe.site.logs import LogError, open_logs
+from coframe.datasets import LogError, open_logs
 from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
@@ -155,7 +155,7 @@ def test_reading_an_episode_does_not_load_its_whole_row_group(tmp_path):
     )
     parquet.write_table(table, tmp_path / "a.parquet")
     script = (
-        "import pathlib, pyarrow; from coframe.site.logs.lerobot_reader import Location, read_rows;"
+        "import pathlib, pyarrow; from coframe.datasets.lerobot_reader import Location, read_rows;"
         "rows = read_rows(pathlib.Path(), Location(16, 500, 'a.parquet', ()), ['action']);"
         "print(int(rows.columns['action'][0, 0]), pyarrow.default_memory_pool().max_memory())"
     )

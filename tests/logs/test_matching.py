@@ -7,12 +7,12 @@ import h5py
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
+from coframe.datasets.clips import ClipReader
+from coframe.datasets.steps import Step
 from coframe.model.stem import Stem, resize_frames
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
-from coframe.site.logs.clips import ClipReader
-from coframe.site.logs.steps import Step
 from tests.logs import writers
 from tests.logs.bag_writers import build_joint_state, build_twist, list_images, write_mcap
 from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode, write_logs

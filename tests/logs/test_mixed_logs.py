@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
+from coframe.datasets.episode_units import find_unit_mismatches
 from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.site.logs import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
-from coframe.site.logs.episode_units import find_unit_mismatches
 from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
 from tests.logs.test_recording_selection import write_aloha
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.site.logs import LogOptions, open_logs, read_public_data
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 from tests.logs.test_mixed_logs import POOL_CAMERA, match_site_logs, write_bag
 from tests.logs.test_site_logs import open_source

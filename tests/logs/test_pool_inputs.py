@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
+from coframe.datasets import LogError
 from coframe.model.world_model import WorldModel
-from coframe.site.credentials import load_credentials
-from coframe.site.logs import LogError
 from coframe.site.settings import load_settings
-from coframe.site.transport import PoolClient
 from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode, write_logs
 from tests.site.test_commands import run_command
 

@@ -4,7 +4,7 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogError, LogOptions, open_logs
+from coframe.datasets import LogError, LogOptions, open_logs
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 from tests.logs.writers import write_random_logs
 

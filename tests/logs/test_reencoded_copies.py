@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.site.logs import episode_keys, open_logs
+from coframe.datasets import episode_keys, open_logs
 from coframe.site.site_logs import HELD_OUT_FILE_NAME
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
 from tests.logs.test_site_logs import open_source

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.datasets import LogOptions, MismatchError, hdf5, lerobot, open_logs, read_public_data
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.input_layout import adapt_stem
-from coframe.site.logs import LogOptions, MismatchError, hdf5, lerobot, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs, open_site_logs
 from tests.logs import writers

@@ -10,13 +10,13 @@ import h5py
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, discovery, episode_keys, hdf5, lerobot
+from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.ros import bag
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import LogError, LogOptions, discovery, episode_keys, hdf5, lerobot
-from coframe.site.logs.disk_cache import DiskCache
-from coframe.site.logs.ros import bag
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs, _compute_round_size, open_site_logs
 from tests.logs import bag_writers, writers

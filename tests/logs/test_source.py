@@ -5,11 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from coframe.datasets import LogError, LogOptions, LogSource, open_logs, read_public_data
+from coframe.datasets.source import MINIMUM_TRANSITION_COUNT
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogError, LogOptions, LogSource, open_logs, read_public_data
-from coframe.site.logs.source import MINIMUM_TRANSITION_COUNT
 from tests.logs import writers
 from tests.logs.writers import write_random_logs
 

@@ -6,7 +6,7 @@ import av
 import numpy as np
 import pytest
 
-from coframe.site.logs.ros.camera import Camera
+from coframe.datasets.ros.camera import Camera
 
 
 def test_frame_that_the_decoder_omits_is_not_replaced_by_a_later_one():

@@ -7,8 +7,7 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.site.logs import (
+from coframe.datasets import (
     LogError,
     LogOptions,
     MismatchError,
@@ -17,7 +16,8 @@ from coframe.site.logs import (
     open_logs,
     read_public_data,
 )
-from coframe.site.logs.ros.camera import convert_raw_image
+from coframe.datasets.ros.camera import convert_raw_image
+from coframe.protocol.model_config import MODEL_PRESETS
 from tests.logs import writers
 from tests.logs.bag_writers import encode_video
 from tests.logs.indexed_writers import (

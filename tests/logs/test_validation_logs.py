@@ -8,12 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
-from coframe.site.credentials import load_credentials
-from coframe.site.transport import PoolClient
 from tests.logs.test_pool_inputs import POOL_CONFIGURATION, join_site
 from tests.logs.two_arms import write_logs
 from tests.site.test_commands import run_command

@@ -7,9 +7,9 @@ from contextlib import closing
 
 import pytest
 
-from coframe.site.logs import LogError, open_logs
-from coframe.site.logs.disk_cache import DiskCache
-from coframe.site.logs.ros import container, sqlite_container
+from coframe.datasets import LogError, open_logs
+from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.ros import container, sqlite_container
 from tests.logs.bag_writers import build_twist, list_images, write_humble_sqlite
 from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, list_image_messages
 from tests.logs.writers import create_frames

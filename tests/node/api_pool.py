@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.payload import get_payload_size
+from coframe.client.credentials import Credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import RefusalError
@@ -19,8 +21,6 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Commitment
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.site.credentials import Credentials
-from coframe.site.transport import ClientOptions, PoolClient
 
 MODEL = MODEL_PRESETS["small"]
 RECIPE = Recipe(delta_encoding="compact")

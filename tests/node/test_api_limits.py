@@ -4,6 +4,7 @@ import random
 
 from yarl import URL
 
+from coframe.client.http_session import create_session
 from coframe.node.api.application import ROUTES
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.api.connections import MAX_ANONYMOUS_CONNECTIONS
@@ -13,7 +14,6 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
-from coframe.site.http_session import create_session
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)

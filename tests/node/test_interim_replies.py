@@ -8,6 +8,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer, make_mocked_request
 
+from coframe.client.credentials import Credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.api import chain_routes
 from coframe.node.api.interim_replies import INTERIM_REPLY, get_interim_interval, get_queue_timeout
 from coframe.node.rate_limits import DownloadQueue
@@ -16,8 +18,6 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.routing import QUEUE_TIMEOUT_HEADER, build_interim_headers
 from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import Credentials
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.site.mock_pool import wait_until
 
 

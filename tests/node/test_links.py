@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coframe.node.control import MissingEndpointError
-from coframe.node.dashboard.durability import assess_durability
-from coframe.node.dashboard.links import BrokenLink, LinkReport, fetch_broken_links, probe_links
+from coframe.node.health.durability import assess_durability
+from coframe.node.health.links import BrokenLink, LinkReport, fetch_broken_links, probe_links
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus

@@ -3,14 +3,14 @@ import os
 
 from msgspec.structs import replace
 
+from coframe.client.credentials import save_node_urls
+from coframe.client.transport import PoolClient
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.site.credentials import save_node_urls
 from coframe.site.invitations import load_invitation
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal, start_api_pool
 

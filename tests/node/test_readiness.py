@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from coframe.client.node_monitor import GRACE_PERIOD_S
 from coframe.node.api.application import ALARM_CHECK_TIMEOUT_S, create_application
 from coframe.protocol.errors import UnavailableError
-from coframe.site.node_monitor import GRACE_PERIOD_S
 from coframe.storage.metadata.etcd import SPACE_ALARM, EtcdStore
 from tests.node.test_catch_up import run_with_virtual_time
 

@@ -7,12 +7,12 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 import psutil
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.rate_limits import DownloadQueue
 from coframe.protocol.api import format_blob_target
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.members import Member, Role
-from coframe.site.credentials import Credentials
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.blobs.store import store_local_blob
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 from tests.node.test_api_limits import build_header

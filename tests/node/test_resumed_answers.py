@@ -7,13 +7,13 @@ from contextlib import asynccontextmanager, closing, suppress
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
+from coframe.client.requests import Request
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
-from coframe.site.credentials import Credentials
-from coframe.site.requests import Request
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD, ANSWER = (random.Random(0).randbytes(size) for size in (PAYLOAD_SIZE, 100_000))

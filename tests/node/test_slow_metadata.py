@@ -10,12 +10,12 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.attempt import MAX_IDLE_S
+from coframe.client.credentials import Credentials
+from coframe.client.node_monitor import NodeMonitor
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.state import round_view
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
-from coframe.site.attempt import MAX_IDLE_S
-from coframe.site.credentials import Credentials
-from coframe.site.node_monitor import NodeMonitor
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool

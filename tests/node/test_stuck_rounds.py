@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.cli.pool.settings import abort_round
+from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.verification import replay_pool
-from coframe.site.credentials import Credentials
-from coframe.site.transport import PoolClient
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)

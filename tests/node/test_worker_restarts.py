@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 from coframe.concurrency.tasks import Notifier
-from coframe.node.dashboard import restarts
+from coframe.node.health import restarts
 from coframe.node.workers import supervisor
 
 

@@ -4,6 +4,7 @@ from itertools import permutations
 
 from msgspec.structs import replace
 
+from coframe.client.attempt import MAX_REPLY_BYTES
 from coframe.protocol.checkpoints import (
     CHECKPOINT_REVISION_COUNT,
     MAX_CHECKPOINT_SIZE,
@@ -16,7 +17,6 @@ from coframe.protocol.encoding import decode_message
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import KeyChange, Member, Role, Standing
 from coframe.protocol.signatures import SigningKey
-from coframe.site.attempt import MAX_REPLY_BYTES
 from tests.release.vectors import GENESIS, KEY, read_vector
 
 CHECKPOINT = decode_message(read_vector("backup", "Checkpoint"), Checkpoint)

@@ -6,8 +6,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.admin.ports import allocate_loopback_address
+from coframe.client.credentials import save_node_urls
 from coframe.node.settings import read_settings, save_settings
-from coframe.site.credentials import save_node_urls
 from tests.release.previous_release import run_release
 
 # The last revision is not in the archive: it is what finishing the open round must give.
@@ -29,7 +29,7 @@ _SITE_PROGRAM = """
 import asyncio, pathlib, sys
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import load_credentials
+from coframe.client.credentials import load_credentials
 
 async def answer_audit(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:

@@ -23,6 +23,9 @@ from coframe.aggregation.partial_sum import (
     add_packed_sums,
     split_export,
 )
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.transport import Exchange
+from coframe.datasets import LogOptions
 from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
@@ -37,13 +40,10 @@ from coframe.protocol.rounds import Receipt
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.invitations import load_invitation, save_invitations
-from coframe.site.logs import LogOptions
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read_history, read_state
-from coframe.site.transport import Exchange
 from coframe.site.work_directory import WORK_DIRECTORY_NAME
 from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status
 from coframe.storage.metadata.sqlite import SqliteStore, create_database

@@ -15,6 +15,8 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.node_changes import remove_nodes
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_parent_death_hook
 from coframe.node.runtime import open_metadata
 from coframe.protocol.api import MAX_WAIT_MS
@@ -23,11 +25,9 @@ from coframe.protocol.errors import RefusalError
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.simulation.warehouse import generate_raw_episodes
-from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TRANSITION_COUNT
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata.checksums import ChecksumStage, fetch_stage
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.previous_release import build_release

@@ -10,6 +10,8 @@ import safetensors.numpy
 from coframe.admin.local_cluster import LocalCluster
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.cli.model import export_revision
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
 from coframe.model.world_model import WorldModel
 from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError
@@ -17,12 +19,10 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.replay.bundle import Bundle
 from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.site.client import SiteClient
-from coframe.site.credentials import load_credentials
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import SiteStore, read_history
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import WorkDirectoryBuilder, get_work_directory
 from tests.release.stored_pool import REVISION_HASHES, extract_archive, move_to_free_ports
 from tests.release.vectors import read_vector

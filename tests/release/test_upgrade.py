@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.client.credentials import Credentials, load_credentials, save_node_urls
+from coframe.client.transport import PoolClient
 from coframe.formats.version1.extension import extend_model
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.api import RoundStatus
@@ -25,10 +27,8 @@ from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import Bundle
 from coframe.simulation.genesis import create_open_config
 from coframe.site.client import SiteClient
-from coframe.site.credentials import Credentials, load_credentials, save_node_urls
 from coframe.site.evidence import load_evidence
 from coframe.site.restore_reporter import report_head
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.release.previous_release import build_release, run_release
@@ -362,7 +362,7 @@ import asyncio, pathlib, sys
 from coframe.protocol.errors import RefusalError
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import load_credentials
+from coframe.client.credentials import load_credentials
 
 async def run_rounds(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:

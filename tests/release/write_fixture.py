@@ -14,6 +14,8 @@ from pathlib import Path
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.alignment import generate_frame
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.transport import PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.model.stem import Stem
 from coframe.node.settings import NodeOptions
@@ -28,8 +30,6 @@ from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
-from coframe.site.transport import PoolClient
 from tests.release.vectors import write_vectors
 
 MODEL = ModelConfig(64, 16, 64, Architecture())

@@ -6,6 +6,7 @@ import pytest
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
+from coframe.client.credentials import Credentials, save_credentials
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.protocol.audit_policy import MINIMAL_AUDIT_POLICY
@@ -18,7 +19,6 @@ from coframe.protocol.signatures import SigningKey
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials, save_credentials
 from tests.site.mock_node import MockNode
 from tests.site.mock_pool import MockPool
 

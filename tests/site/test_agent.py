@@ -13,6 +13,9 @@ from structlog.testing import capture_logs
 from coframe.aggregation.payload import get_frame
 from coframe.alignment.frames import fold_rotation, generate_frame
 from coframe.audit.disclosure import DisclosureError
+from coframe.client.credentials import load_credentials, save_node_urls
+from coframe.datasets import LogError, LogOptions
+from coframe.datasets.clips import ClipReader
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
@@ -22,12 +25,9 @@ from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
-from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
-from coframe.site.logs import LogError, LogOptions
-from coframe.site.logs.clips import ClipReader
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry, SiteStore, read_history

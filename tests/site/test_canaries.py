@@ -8,10 +8,10 @@ from urllib.parse import urlsplit
 import numpy as np
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials
 from tests.site.test_client import run_audited_round
 
 

@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.cli.syntax.root import ROOT_GROUP
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
 from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
-from coframe.site.credentials import load_credentials
 from coframe.site.settings import load_settings
 from coframe.site.state import read_history
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import create_definition, invoke_command, remove_gate_limits
 from tests.site.conftest import QUICK_AUDIT
 from tests.site.mock_pool import wait_until

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from coframe.audit import commitment
 from coframe.audit.trace_directory import DisclosureError
+from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import SiteClient, SiteOptions
-from coframe.site.credentials import load_credentials
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
 from coframe.site.trace_checksums import PARITY_FILE_NAME, restore_trace, save_trace_checksums

@@ -11,14 +11,14 @@ import pytest
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
+from coframe.client import connection
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.formats import get_round_format
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.signatures import SigningKey
-from coframe.site import connection
 from coframe.site.checkpoint_file import save_checkpoint
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.startup import run_site
 from coframe.site.state import read_state

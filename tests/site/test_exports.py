@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
 from coframe.aggregation.validation import HORIZON
+from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.data import EpisodeSource
 from coframe.model.formats import ShapeError
 from coframe.model.layout import initialize_weights, split_layers
@@ -34,7 +35,6 @@ from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site import site_frame
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
 from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
-from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.site_export import build_site_export
 from coframe.site.site_frame import ANCHOR_FILE_NAME

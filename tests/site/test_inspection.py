@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.cli.site.join import _match_pool_inputs
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import PoolClient
+from coframe.datasets import open_logs
 from coframe.formats import get_round_format
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import open_logs
-from coframe.site.pool_cache import PoolCache
-from coframe.site.transport import PoolClient
 from tests.site.test_commands import run_command
 
 

@@ -8,10 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import IntegrityError
 from coframe.site.agent import SiteAgent
 from coframe.site.client import SiteClient, SiteOptions
-from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DAY_MS, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings

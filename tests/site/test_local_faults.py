@@ -20,6 +20,8 @@ from structlog.testing import capture_logs
 
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.cli.logging_setup import configure_logging
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.datasets.disk_cache import MIN_FREE_SIZE, DiskCache
 from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import verify_authorization
@@ -31,10 +33,8 @@ from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
 from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.client import SiteClient
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.key_recovery import CERTIFICATE_FILE_NAME
 from coframe.site.log_contributor import LogContributor
-from coframe.site.logs.disk_cache import MIN_FREE_SIZE, DiskCache
 from coframe.site.settings import load_settings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import HELD_OUT_FILE_NAME
@@ -308,7 +308,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
 
 
 async def test_slow_download_is_logged_and_named_in_the_advice(pool, create_site, monkeypatch):
-    monkeypatch.setattr("coframe.site.transport.SLOW_DOWNLOAD_S", 0)
+    monkeypatch.setattr("coframe.client.transport.SLOW_DOWNLOAD_S", 0)
     pool.open_round()
     with capture_logs() as events:
         async with create_site() as site:

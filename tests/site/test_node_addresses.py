@@ -6,9 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from coframe.site import node_addresses
-from coframe.site.credentials import load_credentials, save_credentials
-from coframe.site.transport import PoolClient
+from coframe.client import node_addresses
+from coframe.client.credentials import load_credentials, save_credentials
+from coframe.client.transport import PoolClient
 from tests.site.mock_pool import wait_until
 
 

@@ -4,12 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from coframe.client.link import Link
+from coframe.client.network_settings import NetworkSettings
 from coframe.node.rate_limits import CONCURRENT_REQUESTS
 from coframe.protocol.members import Role
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.sources import PoolSource, share_download_cap
-from coframe.site.link import Link
-from coframe.site.network_settings import NetworkSettings
 
 
 async def test_cap_is_divided_among_the_workers_that_evaluate_the_round(credentials):

@@ -2,7 +2,7 @@ from contextlib import ExitStack, closing
 from unittest.mock import Mock
 
 from coframe.aggregation.assets import decode_assets
-from coframe.site.logs import LogSource, open_logs
+from coframe.datasets import LogSource, open_logs
 from coframe.site.revision_jobs import _export_tuned
 
 

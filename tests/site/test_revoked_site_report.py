@@ -3,9 +3,9 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.site import agent
-from coframe.site.credentials import load_credentials
 from coframe.site.settings import load_settings
 
 

@@ -4,13 +4,13 @@ from pathlib import Path
 
 import pytest
 
+from coframe.client.network_settings import NetworkSettings, build_client_options
+from coframe.datasets import LogOptions
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
 from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, PinnedLimits
-from coframe.site.logs import LogOptions
-from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.work_directory import get_work_directory

@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.concurrency.background import BackgroundGate
+from coframe.datasets import open_logs, read_public_data
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.frame_encoder import FrameEncoder
 from coframe.model.layout import initialize_weights
@@ -26,11 +28,9 @@ from coframe.protocol.site_errors import assess_reports, assess_scores
 from coframe.simulation.genesis import create_open_config
 from coframe.site import site_model
 from coframe.site.action_rotation import measure_one_step_ratio
-from coframe.site.background import BackgroundGate
 from coframe.site.evaluation_files import FILE_NAMES, ScoreHistory
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.log_contributor import LogContributor
-from coframe.site.logs import open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.status import read_status
 from tests.site.conftest import MODEL, SITE_KEY

@@ -10,6 +10,10 @@ import numpy as np
 import pytest
 from structlog.testing import capture_logs
 
+from coframe.client.credentials import Credentials
+from coframe.client.http_session import TCP_NOTSENT_LOWAT
+from coframe.client.link import MAX_UNSENT_BYTES, Link
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
@@ -17,10 +21,6 @@ from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from coframe.protocol.routing import AVOID_NODES_HEADER, PREFERRED_NODE_HEADER
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.history_checks import locate_errors
-from coframe.site.credentials import Credentials
-from coframe.site.http_session import TCP_NOTSENT_LOWAT
-from coframe.site.link import MAX_UNSENT_BYTES, Link
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.site.mock_pool import wait_until
 
 DATA = np.random.default_rng(0).bytes(2 << 20)
@@ -84,7 +84,7 @@ async def test_no_payload_is_sent_to_a_node_that_reports_itself_as_slow(nodes, c
 async def test_slow_node_may_finish_an_upload_in_progress(
     nodes, client, commitment, exchanges, monkeypatch, grace_s, expected
 ):
-    monkeypatch.setattr("coframe.site.watchdog.SLOW_NODE_GRACE_S", grace_s)
+    monkeypatch.setattr("coframe.client.watchdog.SLOW_NODE_GRACE_S", grace_s)
 
     async def delay_receipt(name, _):
         if name == "saved":
@@ -262,7 +262,7 @@ async def test_error_names_every_node_when_all_are_down(nodes, credentials):
 
 
 async def test_endless_retries_are_logged(nodes, credentials, monkeypatch):
-    monkeypatch.setattr("coframe.site.connection.FIRST_WARNING_DELAY_S", 0)
+    monkeypatch.setattr("coframe.client.connection.FIRST_WARNING_DELAY_S", 0)
     for node in nodes:
         await node.inject_fault("kill")
     async with PoolClient(credentials, ClientOptions(retry_timeout_s=None)) as client:
@@ -311,7 +311,7 @@ async def test_bandwidth_cap_bounds_both_directions(pool, credentials, commitmen
 
 
 async def test_revisions_are_listed_across_pages(pool, client, monkeypatch):
-    monkeypatch.setattr("coframe.site.transport.MAX_PAGE_SIZE", 2)
+    monkeypatch.setattr("coframe.client.transport.MAX_PAGE_SIZE", 2)
     pool.publish_revisions(5)
     assert [revision.message.number for revision in await client.list_revisions(1)] == [1, 2, 3, 4, 5]
     assert [revision.message.number for revision in await client.list_revisions(1, 3)] == [1, 2, 3]
@@ -413,8 +413,8 @@ async def test_download_waits_for_as_long_as_the_node_sends_interim_replies(pool
         return -1.0
 
     probe_count, nodes[0].on_point, client.connection.idle_timeout_s = 0, queue_download, 0
-    monkeypatch.setattr("coframe.site.watchdog.MAX_PROCESSING_S", 0)
-    monkeypatch.setattr("coframe.site.watchdog.measure_receive_idle_time", report_interim_reply)
+    monkeypatch.setattr("coframe.client.watchdog.MAX_PROCESSING_S", 0)
+    monkeypatch.setattr("coframe.client.watchdog.measure_receive_idle_time", report_interim_reply)
     assert await client.download_blob(pool.add_blob(DATA[:100])) == DATA[:100]
     assert probe_count >= 3
     assert [len(node.targets) for node in nodes] == [1, 0, 0]

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from coframe.client import connection
 from coframe.protocol.errors import UnavailableError
-from coframe.site import connection
 from coframe.site.evidence import Violation
 from coframe.site.state import UNCHECKED_CODE, read_history, read_state
 from tests.site.mock_pool import wait_until

@@ -16,7 +16,7 @@ import pytest
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
-from coframe.site.credentials import load_credentials, save_node_urls
+from coframe.client.credentials import load_credentials, save_node_urls
 from coframe.testbed.local_pool import create_workload_pool
 from coframe.testbed.workload import load_workload
 

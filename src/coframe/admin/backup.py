@@ -12,11 +12,22 @@ from typing import Literal
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.client.absent_blobs import is_absent_from_majority
+from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    HashedMessage,
+    Message,
+    decode_message,
+    encode_message,
+    hash_bytes,
+    hash_message,
+)
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
@@ -25,8 +36,6 @@ from coframe.protocol.signatures import Signature, Signed, verify_message
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
-from coframe.site.absent_blobs import is_absent_from_majority
-from coframe.site.transport import PoolClient
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
@@ -42,7 +51,9 @@ SCRUB_BYTES = 1 << 30
 MEMBER_READ_ATTEMPT_COUNT = 5
 
 
-class BackupManifest(Message, frozen=True):
+class BackupManifest(HashedMessage, frozen=True):
+    hash_domain = "BackupManifest"
+
     history: PoolHistory
     members: tuple[Member, ...]
     settings: PoolSettings

@@ -14,13 +14,13 @@ import aiohttp
 import psutil
 
 from coframe.admin.pool_directory import list_node_directories
+from coframe.client.http_session import create_session
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import is_listed, read_node_set, read_settings, read_settings_file
 from coframe.protocol.errors import CoframeError
-from coframe.site.http_session import create_session
 
 NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025

@@ -18,6 +18,7 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.admin.ports import allocate_loopback_address, is_local
+from coframe.client.transport import PoolClient
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import (
@@ -41,7 +42,6 @@ from coframe.protocol.nodes import (
     format_url,
 )
 from coframe.protocol.releases import UNREPORTED_RELEASES
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 NODE_COUNT_STEP = 2

@@ -6,9 +6,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeStorage
-from coframe.site.transport import PoolClient
 from coframe.storage.blobs.options import StorageOptions
 
 STORAGE_TIMEOUT_S = 10.0

@@ -10,6 +10,7 @@ import msgspec
 from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.definition import PoolDefinition
+from coframe.client.credentials import Credentials, save_credentials
 from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
 from coframe.node.ownership import claim_data_directory
@@ -29,7 +30,6 @@ from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
 from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import Credentials, save_credentials
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 from coframe.storage.metadata.sqlite import create_database

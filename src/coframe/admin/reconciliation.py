@@ -5,10 +5,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import RestoreProgress
-from coframe.site.transport import PoolClient
 
 MAX_LISTED_NAME_COUNT = 20
 FINISH_WAIT_MS = 5000  # Ending thousands of lost rounds takes longer than a request may.

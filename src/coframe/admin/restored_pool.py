@@ -24,6 +24,7 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.admin.restored_blobs import BlobPlacement
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import SETTINGS_FILE_NAME
@@ -41,7 +42,6 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import (
     PRIVATE_FILE_MODE,

@@ -13,15 +13,15 @@ import click
 
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
+from coframe.client.credentials import load_credentials
+from coframe.client.network_settings import NetworkSettings, build_client_options, load_network_settings
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import Revision
 from coframe.site.checkpoint_file import update_checkpoint
-from coframe.site.credentials import load_credentials
 from coframe.site.enrollment import complete_key_change
 from coframe.site.key_recovery import recover_key
-from coframe.site.network_settings import NetworkSettings, build_client_options, load_network_settings
-from coframe.site.transport import ClientOptions, PoolClient
 
 RETRY_TIMEOUT_S = 15.0
 

@@ -11,9 +11,9 @@ from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
 from coframe.concurrency.resources import count_available_cores
-from coframe.site.logs import LogError, Logs, open_logs
-from coframe.site.logs.reader import Columns
-from coframe.site.logs.workers import Workers
+from coframe.datasets import LogError, Logs, open_logs
+from coframe.datasets.reader import Columns
+from coframe.datasets.workers import Workers
 
 MAX_PRINTED_PROBLEMS = 5
 MAX_PROCESS_COUNT = 16  # Each worker loads the format libraries, which take about 100 MB.
@@ -39,7 +39,7 @@ def inspect_logs(path: Path, check: str, as_json: bool, **log_arguments: Any) ->
 def preview_logs(path: Path, output_directory: Path, as_json: bool, **log_arguments: Any) -> None:
     with _create_workers() as workers:
         logs = open_logs(path, build_log_options(log_arguments), allow_any_camera=True, workers=workers)
-    from coframe.site.logs.preview import write_preview  # Needs the optional packages, for which `open_logs` checks.
+    from coframe.datasets.preview import write_preview  # Needs the optional packages, for which `open_logs` checks.
 
     preview = write_preview(logs, output_directory)
     unreadable = logs.unreadable + preview.unreadable

@@ -5,9 +5,9 @@ from typing import Any
 
 import msgspec
 
+from coframe.datasets import LogOptions
+from coframe.datasets.options import split_names
 from coframe.protocol.config_files import ConfigError, convert_config
-from coframe.site.logs import LogOptions
-from coframe.site.logs.options import split_names
 
 
 def build_log_options(arguments: Mapping[str, Any], base: LogOptions | None = None) -> LogOptions:

@@ -7,9 +7,9 @@ import click
 
 from coframe.cli.client import run_with_options
 from coframe.cli.output import print_json
-from coframe.site.credentials import load_credentials
+from coframe.client.credentials import load_credentials
+from coframe.client.network_settings import load_network_settings
 from coframe.site.enrollment import rotate_key
-from coframe.site.network_settings import load_network_settings
 
 
 def rotate_member_key(directory: Path, as_json: bool) -> None:

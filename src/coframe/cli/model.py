@@ -12,6 +12,9 @@ from coframe.aggregation.assets import decode_assets
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import print_json, reserve_standard_output
+from coframe.client.network_settings import SETTINGS_FILE_NAME
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import PoolClient
 from coframe.model.export import export_model
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.config_files import ConfigError
@@ -24,14 +27,11 @@ from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import is_round_aborted, is_round_lost
 from coframe.site.input_layout import load_input_layout
-from coframe.site.network_settings import SETTINGS_FILE_NAME
-from coframe.site.pool_cache import PoolCache
 from coframe.site.revision_commands import find_round_config
 from coframe.site.settings import load_settings
 from coframe.site.site_export import Export, build_site_export, describe_revision
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import load_action_map
-from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 

@@ -9,6 +9,9 @@ import click
 from coframe.cli.client import choose_source, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
+from coframe.client.network_settings import load_network_settings
+from coframe.client.node_addresses import follow_node_urls
+from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import run_until_first
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.cosignatures import Cosignature
@@ -25,9 +28,6 @@ from coframe.replay.member_replay import (
     resume_replay,
 )
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
-from coframe.site.network_settings import load_network_settings
-from coframe.site.node_addresses import follow_node_urls
-from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file
 
 RETRY_DELAY_S = 5.0

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message
 from coframe.protocol.members import MemberName, Role
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundResult, Verdict
 from coframe.protocol.signatures import Signed
@@ -26,8 +26,10 @@ class JoinRequest(Message, frozen=True):
     token: Digest
 
 
-class KeyRotation(Message, frozen=True):
+class KeyRotation(HashedMessage, frozen=True):
     """Signed by the new key, in a request that the current key signs."""
+
+    hash_domain = "KeyRotation"
 
     pool: Digest
     name: MemberName
@@ -90,8 +92,10 @@ class RoundOutcome(Message, frozen=True):
     submission: SubmissionStatus | None  # None if the caller saved no delta in the round.
 
 
-class PoolSettings(Message, frozen=True):
+class PoolSettings(HashedMessage, frozen=True):
     """What the administrator has chosen for the next round."""
+
+    hash_domain = "PoolSettings"
 
     config: BlobRef
     last_round: Count | None = None  # No later round opens; None sets no limit.

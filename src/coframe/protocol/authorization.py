@@ -3,7 +3,7 @@
 import re
 from typing import Literal
 
-from coframe.protocol.encoding import Digest, Message, hash_bytes
+from coframe.protocol.encoding import Digest, HashedMessage, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 
@@ -12,8 +12,10 @@ REQUEST_DIGEST_HEADER = "Coframe-Request-Digest"  # On each reply. Releases befo
 _AUTHORIZATION_PATTERN = re.compile(AUTHORIZATION_SCHEME + r" ([0-9a-f]{64}) ([0-9a-f]{128}) (?:([0-9a-f]{64})|-)")
 
 
-class RequestClaim(Message, frozen=True):
+class RequestClaim(HashedMessage, frozen=True):
     """What a member signs to authenticate one request."""
+
+    hash_domain = "RequestClaim"
 
     pool: Digest
     method: str

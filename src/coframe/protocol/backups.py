@@ -3,13 +3,15 @@
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import Count, Message
+from coframe.protocol.encoding import Count, HashedMessage
 from coframe.protocol.members import Member
 
 BACKUP_STATE_PATH = "/v1/admin/backup-state"
 
 
-class BackupState(Message, frozen=True):
+class BackupState(HashedMessage, frozen=True):
+    hash_domain = "BackupState"
+
     members: tuple[Member, ...]
     settings: PoolSettings
     opened_round: Count  # The newest round that had opened before ``members`` and ``settings`` were read.

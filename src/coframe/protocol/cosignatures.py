@@ -2,12 +2,14 @@
 
 from typing import Literal
 
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, HashedMessage
 from coframe.protocol.members import MemberName
 
 
-class Cosignature(Message, frozen=True):
+class Cosignature(HashedMessage, frozen=True):
     """Signed by ``public_key``: replaying rounds 1 to ``round_number`` from their deltas gives ``head_hash``."""
+
+    hash_domain = "Cosignature"
 
     pool: Digest
     auditor: MemberName

@@ -5,7 +5,7 @@ A message is JSON with sorted keys, no white space and no floating-point numbers
 
 import re
 from functools import cache
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, ClassVar, Literal, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -30,6 +30,12 @@ T = TypeVar("T")
 
 class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of all message types."""
+
+
+class HashedMessage(Message, frozen=True):
+    """Base of the message types that are hashed or signed."""
+
+    hash_domain: ClassVar[str]  # Unique for each type. A change invalidates every stored hash and signature.
 
 
 _ENCODER = msgspec.json.Encoder(order="sorted")
@@ -90,6 +96,5 @@ def derive_bytes(domain: str, *parts: Bytes, length: int = 32) -> bytes:
     return hasher.digest(length)
 
 
-def hash_message(message: Message) -> str:
-    """Return the hash of ``message``, with the name of its type as the domain."""
-    return derive_bytes(type(message).__name__, encode_message(message)).hex()
+def hash_message(message: HashedMessage) -> str:
+    return derive_bytes(message.hash_domain, encode_message(message)).hex()

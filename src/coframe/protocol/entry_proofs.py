@@ -7,7 +7,7 @@ index nor its neighbors say who else took part.
 from bisect import bisect_left
 from functools import cached_property
 
-from coframe.protocol.encoding import Count, Digest, Message, hash_message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.hash_tree import HashTree, InclusionProof
 from coframe.protocol.members import Standing
@@ -15,8 +15,10 @@ from coframe.protocol.report_proofs import AcceptedIndex, require_adjacent_leave
 from coframe.protocol.rounds import Receipt, ReportSummary, RoundReport, Submission
 
 
-class SiteEntry(Message, frozen=True):
+class SiteEntry(HashedMessage, frozen=True):
     """What a report says about one site that saved a delta."""
+
+    hash_domain = "SiteEntry"
 
     submission: Submission
     penalty: Count  # Q16, in this round.
@@ -24,7 +26,9 @@ class SiteEntry(Message, frozen=True):
     standing: Standing | None  # After this round.
 
 
-class EntryLeaf(Message, frozen=True):
+class EntryLeaf(HashedMessage, frozen=True):
+    hash_domain = "EntryLeaf"
+
     commitment_hash: Digest
     entry_hash: Digest  # Of a ``SiteEntry``.
 

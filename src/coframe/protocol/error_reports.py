@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message
 from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.members import MemberName
 
@@ -30,8 +30,10 @@ class HeldOutScore(Message, frozen=True):
         return self.one_step if self.rotated is None else self.rotated
 
 
-class ErrorReport(Message, frozen=True):
+class ErrorReport(HashedMessage, frozen=True):
     """Signed by ``public_key``. All scores come from one sample. They are the newest ones, and the best."""
+
+    hash_domain = "ErrorReport"
 
     pool: Digest
     site: MemberName

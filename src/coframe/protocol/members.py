@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, encode_message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, derive_bytes, encode_message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
 Salt = Annotated[str, msgspec.Meta(min_length=64)]
@@ -49,8 +49,10 @@ class KeyChange(Message, frozen=True):
     round_number: Count = 0  # The newest round that had opened.
 
 
-class KeyCertificate(Message, frozen=True):
+class KeyCertificate(HashedMessage, frozen=True):
     """Signed by the pool. It lets a member recover its key in a pool that was restored from an older backup."""
+
+    hash_domain = "KeyCertificate"
 
     name: MemberName
     public_key: Digest

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.encoding import Count, HashedMessage, Message, PositiveCount
 
 FEATURE_WIDTH_MULTIPLE = 16
 HIDDEN_WIDTH_MULTIPLE = 64  # Of every layer's output width, and so of `feature_width` if there is a decoder.
@@ -88,8 +88,10 @@ class ModelConfig(Message, frozen=True):
         return self.get_architecture().has_decoder
 
 
-class Recipe(Message, frozen=True):
+class Recipe(HashedMessage, frozen=True):
     """One round of local training. After the warm-up, the step size falls linearly from `step_size` to 0."""
+
+    hash_domain = "Recipe"
 
     local_steps: PositiveCount = 500
     step_size: PositiveCount = 8192  # Q24; layers with many inputs use a fraction of it.

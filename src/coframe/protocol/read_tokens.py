@@ -7,7 +7,7 @@ import base64
 import struct
 from typing import Literal
 
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, HashedMessage
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 
@@ -15,7 +15,9 @@ TOKEN_PREFIX = "coframe1_"
 _LAYOUT = struct.Struct("<32sI64s")  # The public key, the expiry and the signature.
 
 
-class ReadClaim(Message, frozen=True):
+class ReadClaim(HashedMessage, frozen=True):
+    hash_domain = "ReadClaim"
+
     pool: Digest
     expires_at_s: Count  # Unix time.
     version: Literal[1] = 1

@@ -7,7 +7,7 @@ from bisect import bisect_left
 from collections.abc import Mapping
 from functools import cached_property
 
-from coframe.protocol.encoding import Message, hash_message
+from coframe.protocol.encoding import HashedMessage, Message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.hash_tree import HashTree, InclusionProof, is_included
 from coframe.protocol.rounds import Receipt, ReportSummary, RoundReport, Submission, select_accepted
@@ -36,7 +36,7 @@ class ReportProof(Message, frozen=True):
         return None
 
 
-def require_inclusion(leaf: Message, inclusion: InclusionProof, summary: ReportSummary) -> None:
+def require_inclusion(leaf: HashedMessage, inclusion: InclusionProof, summary: ReportSummary) -> None:
     """Raise ``IntegrityError`` unless ``leaf`` is in the tree of the report's submissions."""
     if not is_included(hash_message(leaf), inclusion, summary.submission_count, root := summary.submissions_root):
         raise IntegrityError(f"entry {inclusion.leaf_index} of the proof does not hash to root {root}")

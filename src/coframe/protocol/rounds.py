@@ -7,7 +7,16 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, RoundVersion, derive_bytes, hash_message
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    HashedMessage,
+    Message,
+    PositiveCount,
+    RoundVersion,
+    derive_bytes,
+    hash_message,
+)
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
 from coframe.protocol.members import MemberName, Salt, Standing
@@ -16,8 +25,10 @@ from coframe.protocol.signatures import Signed
 ZERO_DIGEST = "0" * 64
 
 
-class Revision(Message, frozen=True):
+class Revision(HashedMessage, frozen=True):
     """A chain header. ``hash_message(revision)`` is the revision hash. Revision 0 is the genesis."""
+
+    hash_domain = "Revision"
 
     number: Count
     parent_hash: Digest  # ZERO_DIGEST in the genesis.
@@ -42,8 +53,10 @@ class PreRevertState(Message, frozen=True):
     history: GateHistory  # Without penalties, which a revert does not reset.
 
 
-class RoundRecord(Message, frozen=True):
+class RoundRecord(HashedMessage, frozen=True):
     """Everything that is fixed when a round opens."""
+
+    hash_domain = "RoundRecord"
 
     pool: Digest
     round_number: PositiveCount
@@ -86,8 +99,10 @@ class RoundRecord(Message, frozen=True):
         return self if self.history is UNSET else replace(self, history=replace(self.history, penalties=penalties))
 
 
-class Commitment(Message, frozen=True):
+class Commitment(HashedMessage, frozen=True):
     """What a site signs before it uploads. The payload holds its starting frame, probe embeddings and delta."""
+
+    hash_domain = "Commitment"
 
     round_number: PositiveCount
     round_record_hash: Digest
@@ -107,8 +122,10 @@ class Commitment(Message, frozen=True):
         return _derive_trace_context(self.round_record_hash, self.participant)
 
 
-class Receipt(Message, frozen=True):
+class Receipt(HashedMessage, frozen=True):
     """The pool's promise that a delta is saved and will get exactly one verdict in its round's report."""
+
+    hash_domain = "Receipt"
 
     round_number: PositiveCount
     participant: MemberName
@@ -130,8 +147,10 @@ class Verdict(Message, frozen=True):
         return replace(self, sketch=UNSET)
 
 
-class Submission(Message, frozen=True):
+class Submission(HashedMessage, frozen=True):
     """A saved delta in a round report."""
+
+    hash_domain = "Submission"
 
     commitment: Signed[Commitment]
     answers: tuple[BlobRef, ...]
@@ -162,8 +181,10 @@ class RefusedAttempt(Message, frozen=True):
     round_number: Count  # The round that the request named. A late request is listed in the next round's report.
 
 
-class RoundReport(Message, frozen=True):
+class RoundReport(HashedMessage, frozen=True):
     """Everything that is needed, beside the blobs that it names, to recheck a round. No site reads it."""
+
+    hash_domain = "RoundReport"
 
     record: RoundRecord
     secret: Digest
@@ -238,8 +259,10 @@ class ReportSummary(Message, frozen=True):
     accepted_count: Count
 
 
-class RoundResult(Message, frozen=True):
+class RoundResult(HashedMessage, frozen=True):
     """The signed end of a round. Its signature covers the report through the report's hash."""
+
+    hash_domain = "RoundResult"
 
     round_number: PositiveCount
     report: BlobRef

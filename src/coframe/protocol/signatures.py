@@ -7,11 +7,11 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from coframe.protocol.encoding import Message, hash_message
+from coframe.protocol.encoding import HashedMessage, Message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 
 Signature = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{128}\Z")]
-MessageT = TypeVar("MessageT", bound=Message)
+MessageT = TypeVar("MessageT", bound=HashedMessage)
 
 
 class Signed(Message, Generic[MessageT], frozen=True):

@@ -60,7 +60,7 @@ def _restore_unknown_fields(decoded: Any, received: Any) -> Any:
 
 @cache
 def _extend_type(base: type[msgspec.Struct], keys: tuple[str, ...]) -> type[msgspec.Struct]:
-    """Return a subclass with the same name, which is the domain of a message's hash.
+    """Return a subclass of ``base`` with the further fields ``keys``.
 
     An instance equals the instance of ``base`` that has the same known fields, such as the receipt that a site expects.
     """

@@ -8,10 +8,11 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.blobs import BlobRef, verify_blob
-from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
+from coframe.protocol.encoding import Bytes, Digest, HashedMessage, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult
@@ -25,7 +26,6 @@ from coframe.replay.pool_history import (
     list_genesis_blobs,
     list_replayed_blobs,
 )
-from coframe.site.transport import PoolClient
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
@@ -44,8 +44,10 @@ _BLOB_PATH_PATTERN = re.compile(r"\d{6,}(/\.?[0-9a-f]{64}((\.[0-9a-f]+)?\.(parti
 T = TypeVar("T")
 
 
-class BundleManifest(Message, frozen=True):
+class BundleManifest(HashedMessage, frozen=True):
     """The exporter's signature fixes where the history starts and ends, which no signature of the pool does."""
+
+    hash_domain = "BundleManifest"
 
     history: PoolHistory
     exporter: Digest

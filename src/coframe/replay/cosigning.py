@@ -5,6 +5,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
@@ -12,8 +14,6 @@ from coframe.protocol.signatures import Signed, verify_message
 from coframe.replay.history_checks import check_chain, locate_errors, require_equal
 from coframe.replay.pool_history import PoolHistory, fetch_history
 from coframe.replay.verification import ReplaySummary
-from coframe.site.credentials import Credentials
-from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file, write_file_atomically
 
 COSIGNATURE_FILE_NAME = "cosignature.json"

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import Role
@@ -22,7 +23,6 @@ from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_his
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
 from coframe.replay.verification import ReplaySummary, replay_live_history, summarize_history
-from coframe.site.transport import PoolClient
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.entry_proofs import build_site_entry
 from coframe.protocol.errors import Reason, RefusalError
@@ -12,7 +13,6 @@ from coframe.protocol.rounds import RoundReport, RoundResult, select_accepted
 from coframe.replay.history_checks import check_report, require_equal
 from coframe.replay.pool_history import PoolHistory
 from coframe.replay.recomputation import Recomputer
-from coframe.site.transport import PoolClient
 
 
 async def fetch_open_report(

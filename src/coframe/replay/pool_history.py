@@ -2,12 +2,12 @@
 
 from collections.abc import Callable
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
-from coframe.site.transport import PoolClient
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the completed and the total number of rounds, blobs or deltas."""

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from msgspec import UNSET
 
+from coframe.client.absent_blobs import is_absent_from_majority
+from coframe.client.transport import PoolClient
 from coframe.formats import get_round_format
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.entry_proofs import EntryProof, SiteEntry
@@ -26,10 +28,8 @@ from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_recomp
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_header, recompute_open_round, recompute_verdicts
 from coframe.replay.verification import ReplaySummary, check_base_weights, start_useful_workers, summarize_history
-from coframe.site.absent_blobs import is_absent_from_majority
 from coframe.site.reports import describe_dropped_delta, find_quorum_defect
 from coframe.site.state import CORRUPT_HISTORY_FILE_NAME, read_history, read_state
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import get_work_directory
 
 

@@ -8,6 +8,10 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from coframe.client.credentials import Credentials
+from coframe.client.link import Link, RateLimiter
+from coframe.client.network_settings import NetworkSettings, build_client_options
+from coframe.client.transport import PoolClient
 from coframe.formats.loading import BlobReader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
@@ -15,10 +19,6 @@ from coframe.protocol.encoding import Bytes, Message
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import read_bundle_blob
-from coframe.site.credentials import Credentials
-from coframe.site.link import Link, RateLimiter
-from coframe.site.network_settings import NetworkSettings, build_client_options
-from coframe.site.transport import PoolClient
 
 
 class BundleSource(Message, frozen=True, tag=True):

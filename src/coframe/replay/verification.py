@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 
+from coframe.client.transport import PoolClient
 from coframe.formats.base_weights import load_conversion, needs_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
@@ -34,7 +35,6 @@ from coframe.replay.pool_history import (
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_round
 from coframe.replay.sources import BundleSource, describe_pool_source, download_blob
-from coframe.site.transport import PoolClient
 
 # Below both, starting the worker processes costs more than they gain.
 MIN_DELTAS_FOR_PROCESSES = 64

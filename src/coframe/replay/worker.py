@@ -19,6 +19,7 @@ import uvloop
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
+from coframe.client.link import Link
 from coframe.concurrency.processes import build_module_command
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
@@ -27,7 +28,6 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason, Refusa
 from coframe.protocol.rounds import RoundRecord, Submission, Verdict
 from coframe.replay.history_checks import is_blob_missing, locate_errors
 from coframe.replay.sources import BlobSource, open_source, share_download_cap
-from coframe.site.link import Link
 
 SIZE_BYTES = 8
 PIPE_SIZE = 1 << 20

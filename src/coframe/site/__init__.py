@@ -1,1 +1,1 @@
-"""Site client, agent and log readers."""
+"""A site: its durable state, its part in a round and its daemon."""

@@ -13,6 +13,12 @@ import structlog
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.audit.disclosure import DisclosureError
+from coframe.client.attempt import CLOCK_ADVICE
+from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_member_name
+from coframe.client.network_settings import build_client_options
+from coframe.client.node_addresses import follow_node_urls
+from coframe.client.transport import ClientOptions, Exchange, PoolClient
+from coframe.datasets import LogError
 from coframe.model.formats import Int32Array
 from coframe.model.frame_encoder import EncoderError
 from coframe.protocol.config_files import ConfigError
@@ -22,11 +28,9 @@ from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
-from coframe.site.attempt import CLOCK_ADVICE
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
-from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_member_name
 from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, check_submission, load_confirmed_quorum
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
@@ -34,9 +38,6 @@ from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_pa
 from coframe.site.input_layout import has_matched_logs
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
-from coframe.site.logs import LogError
-from coframe.site.network_settings import build_client_options
-from coframe.site.node_addresses import follow_node_urls
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
@@ -46,7 +47,6 @@ from coframe.site.settings_copy import save_settings_copy
 from coframe.site.site_export import describe_revision
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
-from coframe.site.transport import ClientOptions, Exchange, PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 MIN_ERROR_DELAY_S = 1.0

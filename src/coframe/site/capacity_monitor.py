@@ -4,9 +4,9 @@ from pathlib import Path
 
 import structlog
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import Reason
 from coframe.site.advice import get_advice
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import get_work_directory
 
 POOL_FULL_FILE_NAME = "pool-full"  # An empty marker file.

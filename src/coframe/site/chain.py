@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from typing import Any, NoReturn
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import IntegrityError
@@ -11,7 +12,6 @@ from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord, RoundRes
 from coframe.protocol.signatures import Signed
 from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
 from coframe.site.state import SiteStore
-from coframe.site.transport import PoolClient
 
 LAGGING_NODE_DELAY_S = 0.1
 

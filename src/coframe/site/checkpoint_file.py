@@ -4,11 +4,11 @@ import asyncio
 from pathlib import Path
 from typing import Any
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.tolerant_decoding import decode_tolerantly
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 CHECKPOINT_FILE_NAME = ".coframe-checkpoint.json"

@@ -12,6 +12,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.client.credentials import Credentials
+from coframe.client.transport import PoolClient, UploadHook
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
@@ -23,7 +25,6 @@ from coframe.protocol.signatures import Signed
 from coframe.site.advice import classify_failure
 from coframe.site.chain import LAGGING_NODE_DELAY_S
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
-from coframe.site.credentials import Credentials
 from coframe.site.disclosure_policy import check_submission, check_submission_rate
 from coframe.site.evidence import save_evidence
 from coframe.site.follower import PoolFollower, Round
@@ -31,7 +32,6 @@ from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.reports import check_outcome
 from coframe.site.state import MAX_HISTORY_LENGTH, UNCHECKED_CODE, HistoryEntry, PendingSubmission
-from coframe.site.transport import PoolClient, UploadHook
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 

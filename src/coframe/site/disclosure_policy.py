@@ -7,6 +7,7 @@ from typing import Literal
 import numpy as np
 
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
+from coframe.client.pool_cache import RoundTerms
 from coframe.formats import get_round_format
 from coframe.model.optimizer import get_step_sizes
 from coframe.model.step_table import BATCH_SIZE
@@ -15,7 +16,6 @@ from coframe.protocol.encoding import Count, Message, encode_message
 from coframe.protocol.gate_config import Q24_ONE
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
-from coframe.site.pool_cache import RoundTerms
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 

@@ -6,20 +6,20 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from coframe.protocol.api import KeyRotation
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
-from coframe.protocol.members import Member, PoolIdentity
-from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import (
+from coframe.client.credentials import (
     CREDENTIALS_FILE_NAME,
     Credentials,
     load_credentials,
     lock_credentials,
     save_credentials,
 )
+from coframe.client.transport import ClientOptions, PoolClient
+from coframe.protocol.api import KeyRotation
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.members import Member, PoolIdentity
+from coframe.protocol.signatures import SigningKey
 from coframe.site.invitations import Invitation
 from coframe.site.key_recovery import recover_key, save_certificate
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Message, RoundVersion, encode_message, hash_message
+from coframe.protocol.encoding import HashedMessage, RoundVersion, encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.report_proofs import ReportProof
@@ -26,8 +26,10 @@ class Violation(StrEnum):
     INVALID_REPORT = "invalid_report"
 
 
-class Evidence(Message, frozen=True):
+class Evidence(HashedMessage, frozen=True):
     """Anyone with the pool's public key can check these messages. ``result`` signs ``report`` through its hash."""
+
+    hash_domain = "Evidence"
 
     violation: Violation
     description: str

@@ -10,6 +10,9 @@ from typing import Any, Self
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.client.credentials import Credentials, save_node_urls
+from coframe.client.transport import PoolClient
+from coframe.concurrency.background import LatestJobRunner
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
@@ -19,14 +22,11 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof, is_record_ahead
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
-from coframe.site.background import LatestJobRunner
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
-from coframe.site.credentials import Credentials, save_node_urls
 from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
 from coframe.site.options import SiteOptions
 from coframe.site.state import SiteStore
-from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 

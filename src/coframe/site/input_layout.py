@@ -10,14 +10,14 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from coframe.datasets import LogOptions, Logs, LogSource
+from coframe.datasets.logs import get_column_factor
+from coframe.datasets.naming import find_counterparts
+from coframe.datasets.reader import Columns
 from coframe.model.inputs import InputColumn
 from coframe.model.stem import StateMap, Stem
 from coframe.protocol.encoding import Digest, Message, PositiveCount, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
-from coframe.site.logs import LogOptions, Logs, LogSource
-from coframe.site.logs.logs import get_column_factor
-from coframe.site.logs.naming import find_counterparts
-from coframe.site.logs.reader import Columns
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 INPUT_LAYOUT_FILE_NAME = ".coframe-inputs.json"

@@ -13,6 +13,10 @@ from msgspec.structs import replace
 
 from coframe.aggregation.payload import get_delta_offset
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
+from coframe.client.pool_cache import PoolCache, RoundTerms, fetch_next_base
+from coframe.client.transport import PoolClient
+from coframe.datasets import LogError, LogSource
+from coframe.datasets.episode_keys import compute_prefix_key
 from coframe.formats import get_round_format
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
@@ -32,14 +36,10 @@ from coframe.site.disclosure_policy import (
     get_required_transition_count,
 )
 from coframe.site.log_contributor import LogContributor
-from coframe.site.logs import LogError, LogSource
-from coframe.site.logs.episode_keys import compute_prefix_key
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
-from coframe.site.pool_cache import PoolCache, RoundTerms, fetch_next_base
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
 from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
 from coframe.site.state import read_state
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 MAX_TRACE_AGE_S = 24 * 3600

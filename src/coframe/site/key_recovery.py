@@ -3,12 +3,12 @@
 import asyncio
 from pathlib import Path
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, Member
 from coframe.protocol.signatures import Signed
 from coframe.protocol.tolerant_decoding import decode_tolerantly
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 CERTIFICATE_FILE_NAME = ".coframe-key-certificate.json"

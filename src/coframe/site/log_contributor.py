@@ -14,6 +14,7 @@ from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.audit.transcript import AuditError
+from coframe.concurrency.background import BackgroundGate
 from coframe.formats import get_round_format
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
@@ -25,7 +26,6 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment
 from coframe.site.action_rotation import map_transitions
 from coframe.site.advice import get_advice
-from coframe.site.background import BackgroundGate
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.local_gates import predict_refusal
 from coframe.site.payload_file import PAYLOAD_FILE_NAME, load_payload

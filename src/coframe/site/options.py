@@ -3,9 +3,9 @@
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
-from coframe.site.connection import ClientOptions
+from coframe.client.connection import ClientOptions
+from coframe.client.pool_cache import PoolCache
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.pool_cache import PoolCache
 
 
 @dataclass(frozen=True)

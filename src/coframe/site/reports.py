@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET
 
+from coframe.client.transport import PoolClient
 from coframe.formats import get_round_format
 from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
@@ -15,7 +16,6 @@ from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Receipt, ReportSummary, RoundRecord, Submission, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.site.evidence import Evidence, Violation
-from coframe.site.transport import PoolClient
 
 
 class CheckedVerdict(NamedTuple):

@@ -8,6 +8,8 @@ from typing import Any
 
 import structlog
 
+from coframe.client.connection import Request
+from coframe.client.transport import PoolClient
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import verify_blob
 from coframe.protocol.encoding import decode_message, hash_bytes
@@ -18,10 +20,8 @@ from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.checkpoint_file import send_checkpoint
-from coframe.site.connection import Request
 from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import (
     BEST_WEIGHTS_FILE_NAME,
     REVISIONS_FILE_NAME,

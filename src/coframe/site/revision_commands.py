@@ -12,6 +12,10 @@ import structlog
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import PoolClient
+from coframe.datasets import LogSource
+from coframe.datasets.held_out import HeldOutSplit
 from coframe.model.data import Episodes
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -21,13 +25,9 @@ from coframe.site.action_rotation import map_episodes
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.input_layout import keep_action_positions
-from coframe.site.logs import LogSource
-from coframe.site.logs.held_out import HeldOutSplit
-from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs, open_site_logs
 from coframe.site.site_model import EVALUATION_SEED, EVALUATION_WINDOW_COUNT, SiteModel, load_action_map
-from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 logger = structlog.get_logger()

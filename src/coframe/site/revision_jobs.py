@@ -8,16 +8,16 @@ from pathlib import Path
 
 import structlog
 
+from coframe.client.credentials import load_credentials
+from coframe.client.network_settings import build_client_options
+from coframe.client.transport import PoolClient
+from coframe.concurrency.background import LatestJobRunner
 from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.site_errors import assess_scores
-from coframe.site.background import LatestJobRunner
-from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
-from coframe.site.network_settings import build_client_options
 from coframe.site.site_model import SiteModel
-from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 REPORT_TIMEOUT_S = 10.0  # The next report repeats the scores of one that failed.

@@ -7,6 +7,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
+from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
+from coframe.client.pool_cache import RoundTerms
+from coframe.datasets import LogOptions
 from coframe.protocol.config_files import load_config, read_toml
 from coframe.protocol.encoding import PositiveCount
 from coframe.site.disclosure_policy import (
@@ -18,9 +21,6 @@ from coframe.site.disclosure_policy import (
     load_pinned_limits,
     pin_limits,
 )
-from coframe.site.logs import LogOptions
-from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
-from coframe.site.pool_cache import RoundTerms
 from coframe.site.settings_copy import verify_settings_files
 
 _HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change."

@@ -7,10 +7,10 @@ from typing import Literal
 import msgspec
 import structlog
 
+from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.site.disclosure_policy import CONFIRMED_QUORUM_FILE_NAME, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
-from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 SETTINGS_COPY_FILE_NAME = ".coframe-settings-copy.json"

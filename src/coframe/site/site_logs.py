@@ -10,6 +10,10 @@ import numpy as np
 import structlog
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.client.network_settings import SETTINGS_FILE_NAME
+from coframe.datasets import LogError, Logs, LogSource, open_logs
+from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.held_out import HeldOutSplit
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions
 from coframe.model.layout import get_parameter_count
@@ -29,10 +33,6 @@ from coframe.site.input_layout import (
     load_input_layout,
     save_input_layout,
 )
-from coframe.site.logs import LogError, Logs, LogSource, open_logs
-from coframe.site.logs.disk_cache import DiskCache
-from coframe.site.logs.held_out import HeldOutSplit
-from coframe.site.network_settings import SETTINGS_FILE_NAME
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.state import read_state
 

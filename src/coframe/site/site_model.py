@@ -11,6 +11,7 @@ import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.datasets import LogOptions, LogSource
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.stem import Stem
@@ -32,7 +33,6 @@ from coframe.site.action_rotation import (
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.input_layout import InputLayout
-from coframe.site.logs import LogOptions, LogSource
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export, describe_revision
 

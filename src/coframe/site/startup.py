@@ -6,14 +6,14 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from coframe.client.credentials import load_credentials
+from coframe.client.network_settings import SETTINGS_FILE_NAME, build_client_options
 from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.errors import CoframeError
 from coframe.site.advice import summarize_entry
 from coframe.site.agent import MAX_ERROR_DELAY_S, SiteAgent
 from coframe.site.client import SiteClient
-from coframe.site.credentials import load_credentials
 from coframe.site.log_contributor import LogContributor
-from coframe.site.network_settings import SETTINGS_FILE_NAME, build_client_options
 from coframe.site.options import SiteOptions
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.settings_copy import load_settings_copy, read_settings_version

@@ -17,13 +17,13 @@ import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
-from coframe.site.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
     REVISIONS_FILE_NAME,

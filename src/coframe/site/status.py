@@ -4,6 +4,7 @@ import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
+from coframe.client.credentials import load_credentials
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Measurements
@@ -12,7 +13,6 @@ from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import SiteError, assess_scores
 from coframe.site.advice import DISK_FULL_ADVICE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import is_pool_full
-from coframe.site.credentials import load_credentials
 from coframe.site.evaluation_files import ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
 from coframe.site.notices import load_notices

@@ -11,10 +11,10 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from coframe.aggregation.update import CHUNK_LENGTH, CHUNK_PREFIX_SIZE, UpdateCodec
+from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 WEIGHTS_FILE_NAME = "weights.bin"

@@ -10,17 +10,17 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from coframe.client.attempt import INITIAL_CHUNK_BYTES, Attempt
+from coframe.client.requests import Request
+from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.rounds import Commitment
-from coframe.site.attempt import INITIAL_CHUNK_BYTES, Attempt
 from coframe.site.client import PreparedSubmission, SiteClient
 from coframe.site.follower import Round
-from coframe.site.requests import Request
-from coframe.site.transport import PoolClient
 from coframe.testbed.contributors import CopyingContributor
 from coframe.testbed.population import SiteProfile, create_generator
 from coframe.testbed.workload import Behavior

@@ -11,6 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.client.credentials import Credentials
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes
 from coframe.protocol.api import MAX_WAIT_MS
@@ -19,9 +22,6 @@ from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.rounds import RoundReport, RoundResult
 from coframe.simulation.public_data import generate_held_out_episodes
-from coframe.site.credentials import Credentials
-from coframe.site.pool_cache import PoolCache
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.testbed.barrier import BarrierServer, derive_barrier_token
 from coframe.testbed.checker import EndedRound
 from coframe.testbed.enrollment import enroll_workload

@@ -3,13 +3,13 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.pool_config import PoolConfig
-from coframe.site.transport import PoolClient
 from coframe.testbed.population import SITE_NAME_PREFIX, derive_site_key, draw_population
 from coframe.testbed.workload import Workload
 

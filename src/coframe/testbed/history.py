@@ -7,9 +7,9 @@ from typing import Literal
 
 import msgspec
 
+from coframe.client.transport import Exchange
 from coframe.protocol.encoding import describe_decode_error
 from coframe.protocol.errors import IntegrityError
-from coframe.site.transport import Exchange
 from coframe.testbed.workload import Action, Workload
 
 HISTORY_FILE_NAME = "history.jsonl"

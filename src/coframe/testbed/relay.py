@@ -13,8 +13,8 @@ from functools import partial
 from pathlib import Path
 
 from coframe.admin.local_cluster import list_group_processes
+from coframe.client.link import RateLimiter
 from coframe.protocol.nodes import NodeAddress
-from coframe.site.link import RateLimiter
 
 CHUNK_BYTES = 1 << 20
 LIMITED_CHUNK_BYTES = 16 << 10  # Connections share a slow link as TCP flows do.

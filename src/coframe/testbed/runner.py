@@ -14,14 +14,14 @@ from typing import Any, TypeVar
 import structlog
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import format_url
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_bundle, replay_pool
-from coframe.site.credentials import load_credentials
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.testbed.checker import BUNDLE_DIRECTORY_NAME, FinalState, check_history, read_final_state
 from coframe.testbed.driver import Simulation
 from coframe.testbed.history import HISTORY_FILE_NAME

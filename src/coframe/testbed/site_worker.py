@@ -18,16 +18,16 @@ import structlog
 import uvloop
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.link import Link
+from coframe.client.node_monitor import NodeMonitor
+from coframe.client.pool_cache import PoolCache
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.site.client import PreparedSubmission, SiteClient, SiteOptions
-from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.follower import Round
-from coframe.site.link import Link
-from coframe.site.node_monitor import NodeMonitor
-from coframe.site.pool_cache import PoolCache
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.testbed.barrier import BarrierClient, derive_barrier_token
 from coframe.testbed.behaviors import CopyingSite, SimulatedSite, create_site
 from coframe.testbed.contributors import create_contributor, generate_site_episodes, select_canaries

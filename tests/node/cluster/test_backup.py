@@ -15,6 +15,7 @@ from coframe.admin.node_changes import add_nodes
 from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
@@ -32,7 +33,6 @@ from coframe.replay.bundle import get_blob_path
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import fetch_history
 from coframe.site.checkpoint_file import send_checkpoint
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key

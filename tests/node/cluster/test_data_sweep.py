@@ -24,6 +24,8 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster, list_group_processes
+from coframe.client.credentials import Credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.runtime import open_metadata
@@ -32,9 +34,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.verification import replay_pool
-from coframe.site.credentials import Credentials
 from coframe.site.state import HistoryEntry
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.blobs import StorageOptions
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_damage_sweep import ETCD_FILE_PATTERNS, SEED, flip_bit, truncate_file

@@ -16,11 +16,11 @@ from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
 from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pki import KeyPair
 from coframe.admin.pool_directory import create_pool, load_authorities
+from coframe.client.credentials import load_credentials
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet
-from coframe.site.credentials import load_credentials
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
 

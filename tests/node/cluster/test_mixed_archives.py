@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
 from coframe.node.state.archives import ARCHIVE_PREFIX, NO_ARCHIVE, NODE_MARKER_PREFIX, describe_missing_archive
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason, UnavailableError
-from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import DirectoryArchive
 from coframe.storage.blobs.options import StorageOptions

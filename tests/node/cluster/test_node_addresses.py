@@ -8,14 +8,14 @@ import pytest
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
+from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials, save_credentials
+from coframe.client.node_addresses import follow_node_urls
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.runtime import open_metadata
 from coframe.node.state.site_releases import RELEASE_PREFIX, SiteRelease
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
-from coframe.site.credentials import CREDENTIALS_FILE_NAME, load_credentials, save_credentials
-from coframe.site.node_addresses import follow_node_urls
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool

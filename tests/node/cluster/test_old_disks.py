@@ -9,6 +9,9 @@ from msgspec.structs import replace
 
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.client.credentials import Credentials
+from coframe.client.node_addresses import follow_node_urls
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import READ_ONLY_KEY, SETTINGS_KEY, STATE_KEY
 from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
@@ -20,10 +23,7 @@ from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
 from coframe.protocol.signatures import SigningKey
 from coframe.site import follower
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, send_checkpoint, update_checkpoint
-from coframe.site.credentials import Credentials
 from coframe.site.evidence import load_evidence
-from coframe.site.node_addresses import follow_node_urls
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_recovery import A, B, C, commit_then_roll_back
 from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command

@@ -15,6 +15,9 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import SIGNED_BACKUPS_FILE_NAME
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.client.connection import Request
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.checkpoints import decrypt_checkpoint, encrypt_checkpoint
@@ -32,12 +35,9 @@ from coframe.site.checkpoint_file import (
     update_checkpoint,
 )
 from coframe.site.client import SiteClient
-from coframe.site.connection import Request
-from coframe.site.credentials import load_credentials
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal

@@ -18,6 +18,7 @@ from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.syntax.pool import POOL_GROUP
+from coframe.client.credentials import load_credentials
 from coframe.concurrency.processes import build_module_command
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import EpochFile
@@ -30,7 +31,6 @@ from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, RefusalError, UnavailableError
 from coframe.protocol.nodes import NODE_COUNTS, NodeSet
-from coframe.site.credentials import load_credentials
 from tests.node.cluster.fault_scenarios import DiskFault, FaultyCluster, ResizingPool
 from tests.node.cluster.metadata_cluster import wait_for_log, wait_until
 from tests.node.cluster.test_guard import ADDRESSES

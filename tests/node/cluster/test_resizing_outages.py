@@ -4,8 +4,8 @@ import socket
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
-from coframe.node.dashboard.durability import assess_durability
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
+from coframe.node.health.durability import assess_durability
 from coframe.node.settings import read_node_set
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.status import STATUS_PATH, MaintenanceStatus, NodeHealth, NodeStatus, PoolStatus

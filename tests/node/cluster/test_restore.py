@@ -13,6 +13,9 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.client.connection import Request
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.transport import PoolClient
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
 from coframe.protocol.checkpoints import EncryptedCheckpoint
@@ -27,13 +30,10 @@ from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
-from coframe.site.connection import Request
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.restore_reporter import report_head
-from coframe.site.transport import PoolClient
 from coframe.site.work_directory import WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal

@@ -16,6 +16,8 @@ import pytest
 from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.restored_pool import restore_pool
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import Revision
@@ -24,12 +26,10 @@ from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.checkpoint_file import update_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import CERTIFICATE_FILE_NAME, recover_key, save_certificate
 from coframe.site.restore_reporter import report_head
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.test_restore import run_command

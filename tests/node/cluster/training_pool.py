@@ -9,6 +9,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.admin.pool_directory import create_pool
+from coframe.client.credentials import Credentials
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
 from coframe.protocol.members import Member
@@ -20,9 +22,7 @@ from coframe.simulation.genesis import create_pool_definition, get_cache_directo
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials
 from coframe.site.state import HistoryEntry
-from coframe.site.transport import ClientOptions, PoolClient
 from tests.administration.live_pool import remove_gate_limits
 
 MODEL = MODEL_PRESETS["small"]

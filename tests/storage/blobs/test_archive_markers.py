@@ -10,8 +10,8 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.dashboard.durability import assess_durability
 from coframe.node.dashboard.metrics import render_metrics
+from coframe.node.health.durability import assess_durability
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
     NODE_MARKER_PREFIX,

@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from coframe.node.dashboard.durability import assess_durability
+from coframe.node.health.durability import assess_durability
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.status import Durability, NodeHealth, NodeStatus

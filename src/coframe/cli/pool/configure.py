@@ -12,6 +12,7 @@ from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.cli.pool.stale_gates import find_stale_gates, record_stale_gates
+from coframe.client.transport import PoolClient
 from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.protocol.api import PoolSettings
@@ -20,7 +21,6 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
-from coframe.site.transport import PoolClient
 
 
 def configure_pool(

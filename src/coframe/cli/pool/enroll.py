@@ -16,12 +16,12 @@ from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.invitation_seed import SEED_FILE_NAME, hold_invitation_seed
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
+from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import derive_bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
 from coframe.site.invitations import Invitation, save_invitations
-from coframe.site.transport import PoolClient
 
 
 class Enrollment(Struct, frozen=True):

@@ -9,6 +9,7 @@ from msgspec.structs import astuple, replace
 from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.cli.progress import show_progress
+from coframe.client.transport import PoolClient
 from coframe.protocol.error_reports import ERROR_REPORTS_PATH, ErrorReport
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
@@ -18,7 +19,6 @@ from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation, explain_round, format_names
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
-from coframe.site.transport import PoolClient
 
 
 def explain_revision(

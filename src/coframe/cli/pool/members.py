@@ -8,12 +8,12 @@ import click
 from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.pool.roster import normalize_name
 from coframe.cli.pool.started_commands import StartedReinstatement
+from coframe.client.transport import PoolClient
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
-from coframe.site.transport import PoolClient
 
 
 def revoke_members(names: Sequence[str], credentials: Path) -> None:

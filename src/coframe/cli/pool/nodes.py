@@ -21,13 +21,13 @@ from coframe.cli.addresses import parse_hosts
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table
 from coframe.cli.pool.started_commands import StartedNodeChange
+from coframe.client.credentials import load_credentials, save_node_urls
+from coframe.client.transport import PoolClient
 from coframe.node.node_directory import get_node_directory
 from coframe.node.settings import SETTINGS_FILE_NAME, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus, NodeStorage, format_url
 from coframe.protocol.status import STATUS_PATH, Durability, NodeStatus, PoolStatus
-from coframe.site.credentials import load_credentials, save_node_urls
-from coframe.site.transport import PoolClient
 from coframe.storage.blobs.layout import get_fault_tolerance
 
 POLL_INTERVAL_S = 1.0

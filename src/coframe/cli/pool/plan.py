@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
 from coframe.audit.coverage import check_audit_coverage
+from coframe.datasets import LogOptions, open_logs, read_public_data, read_validation_episodes
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
@@ -22,7 +23,6 @@ from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_open_config, create_pool_definition
 from coframe.simulation.public_data import PublicData
-from coframe.site.logs import LogOptions, open_logs, read_public_data, read_validation_episodes
 
 _PATH_KEYS = ("public_logs", "validation_logs", "encoder")
 SOURCE = "the pool's configuration"

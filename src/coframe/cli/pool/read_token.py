@@ -7,10 +7,10 @@ import click
 
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, reserve_standard_output
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.protocol.read_tokens import TOKEN_PREFIX, create_read_token
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE
 from coframe.storage.output_files import write_output_file
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from coframe.aggregation.definition import PoolDefinition
 from coframe.cli.client import fetch_revision
 from coframe.cli.progress import show_stages
+from coframe.client.transport import PoolClient
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import get_round_format
 from coframe.formats.base_weights import load_conversion, needs_conversion
@@ -16,7 +17,6 @@ from coframe.protocol.encoding import Bytes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_changes, describe_config
 from coframe.simulation.recalibration import recalibrate_gates
-from coframe.site.transport import PoolClient
 
 
 async def recalibrate_config(

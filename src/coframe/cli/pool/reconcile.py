@@ -11,10 +11,10 @@ from coframe.admin.reconciliation import attempt_reconciliation, complete_progre
 from coframe.cli.client import run_with_checkpoint
 from coframe.cli.output import print_json
 from coframe.cli.pool.started_commands import StartedReconciliation
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.restore import RestoreProgress
 from coframe.site.checkpoint_file import send_checkpoint
-from coframe.site.transport import PoolClient
 
 POLL_INTERVAL_S = 1.0
 

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from coframe.cli.client import check_revision_number, run_with_checkpoint, run_with_client
 from coframe.cli.pool.started_commands import StartedAbort, StartedRevert
+from coframe.client.transport import PoolClient
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import Signed
-from coframe.site.transport import PoolClient
 
 UPDATE_ATTEMPT_COUNT = 3
 

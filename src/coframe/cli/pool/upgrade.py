@@ -13,6 +13,7 @@ from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.cli.pool.upgrade_check import OutdatedPrograms, find_outdated_programs
 from coframe.cli.progress import show_stages
+from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
@@ -21,7 +22,6 @@ from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import FORMAT_RELEASES
 from coframe.protocol.restore import RestoreProgress
 from coframe.simulation.upgrade import derive_upgrade
-from coframe.site.transport import PoolClient
 
 
 def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: bool) -> None:

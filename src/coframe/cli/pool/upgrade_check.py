@@ -4,13 +4,13 @@ from collections import defaultdict
 
 from msgspec import Struct
 
+from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.protocol.releases import FORMAT_RELEASES, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.pool_history import is_round_lost
-from coframe.site.transport import PoolClient
 
 RECENT_ROUND_COUNT = 96  # A day of the default schedule.
 

@@ -6,13 +6,13 @@ from typing import Any
 
 from coframe.aggregation.assets import decode_assets
 from coframe.cli.log_options import build_log_options
+from coframe.client.transport import PoolClient
+from coframe.datasets import open_logs, read_validation_episodes
 from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.genesis import build_withheld_blob
-from coframe.site.logs import open_logs, read_validation_episodes
-from coframe.site.transport import PoolClient
 
 
 async def upload_withheld(client: PoolClient, config: PoolConfig, path: Path, log_arguments: dict[str, Any]) -> BlobRef:

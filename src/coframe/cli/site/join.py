@@ -16,6 +16,10 @@ from coframe.cli.client import run_with_options
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.site.settings import load_site_settings
+from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings
+from coframe.client.pool_cache import PoolCache, RoundTerms
+from coframe.client.transport import PoolClient
+from coframe.datasets import LogError, LogOptions, Logs, LogSource
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
@@ -33,14 +37,10 @@ from coframe.site.encoder_process import isolate_encoder
 from coframe.site.enrollment import join_pool
 from coframe.site.inspection import describe_revision_disclosure, estimate_distinct_transitions
 from coframe.site.invitations import load_invitation
-from coframe.site.logs import LogError, LogOptions, Logs, LogSource
-from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
-from coframe.site.pool_cache import PoolCache, RoundTerms
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.settings_copy import save_settings_copy
 from coframe.site.site_logs import open_site_logs
 from coframe.site.state import read_state
-from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 

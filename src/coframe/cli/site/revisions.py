@@ -10,10 +10,10 @@ from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import format_number, print_json, print_table, reserve_standard_output
 from coframe.cli.site.settings import load_site_settings
-from coframe.site.logs.held_out import MIN_EPISODE_COUNT
+from coframe.client.transport import PoolClient
+from coframe.datasets.held_out import MIN_EPISODE_COUNT
 from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
 from coframe.site.settings import SiteSettings, load_settings
-from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 

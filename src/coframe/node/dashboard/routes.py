@@ -18,7 +18,6 @@ from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.api.refusal_pauses import record_caller
 from coframe.node.control import ControlClient
-from coframe.node.dashboard.health import fetch_health
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.dashboard.pages import OpenRound, Pages
 from coframe.node.dashboard.request_counters import RequestCounters
@@ -31,6 +30,7 @@ from coframe.node.dashboard.status import (
     read_site_errors,
     read_status,
 )
+from coframe.node.health.node_health import fetch_health
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_routing
 from coframe.protocol.encoding import decode_message

@@ -15,10 +15,10 @@ from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
-from coframe.node.dashboard.durability import assess_durability, fetch_failure_limit
-from coframe.node.dashboard.health import fetch_health_and_release
-from coframe.node.dashboard.links import fetch_broken_links
-from coframe.node.dashboard.restarts import has_node_started_recently, is_pool_switching
+from coframe.node.health.durability import assess_durability, fetch_failure_limit
+from coframe.node.health.links import fetch_broken_links
+from coframe.node.health.node_health import fetch_health_and_release
+from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState

@@ -31,7 +31,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import record_creator
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import import_records
-from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message, hash_message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.files import (
@@ -62,8 +62,10 @@ LOG_ENTRY_PATTERN = re.compile(
 log = structlog.get_logger()
 
 
-class EpochFile(Message, frozen=True):
+class EpochFile(HashedMessage, frozen=True):
     """An epoch is the life of one etcd cluster or SQLite database. Each starts from the records of an earlier one."""
+
+    hash_domain = "EpochFile"
 
     epoch: Count = 0
     is_complete: bool = True  # False while a new cluster's log may lack some of those records.

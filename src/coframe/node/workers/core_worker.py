@@ -15,9 +15,9 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.balancing import compute_excess_counts
 from coframe.node.control import ControlClient, serve_control
-from coframe.node.dashboard.health import HEALTH_PATH, measure_health
-from coframe.node.dashboard.links import LINKS_PATH, probe_links
-from coframe.node.dashboard.restarts import STARTUP_PATH, Startup, has_started_recently
+from coframe.node.health.links import LINKS_PATH, probe_links
+from coframe.node.health.node_health import HEALTH_PATH, measure_health
+from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller

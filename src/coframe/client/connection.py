@@ -1,0 +1,156 @@
+"""Chooses the node for each operation, and retries the operation on that node or another."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+import aiohttp
+import structlog
+
+from coframe.client.attempt import Attempt, ClientState, ProxyLimitError
+from coframe.client.credentials import Credentials
+from coframe.client.requests import ClientOptions, Request
+from coframe.client.watchdog import IdleConnectionError, StallError, Watchdog
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+
+__all__ = ["Attempt", "ClientOptions", "Connection", "Request"]
+
+MIN_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 2.0
+FIRST_WARNING_DELAY_S = 5.0
+LASTING_FAILURE_S = 5.0
+WARNING_INTERVAL_S = 60.0
+
+logger = structlog.get_logger()
+
+T = TypeVar("T")
+
+
+class Connection(ClientState):
+    """Runs operations on one node at a time, and stays on that node until it fails."""
+
+    def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
+        super().__init__(credentials, options)
+        self._watchdog = Watchdog(self, self.should_avoid_node)
+        self._node_order: list[int] = []
+        self._warned_at = float("-inf")
+        self.lasting_failure = asyncio.Event()  # Set at each retry of an operation that fails for LASTING_FAILURE_S.
+        self.node_urls = tuple(credentials.identity.node_urls)
+        self.node_index = self._rank = 0
+        self.select_node(int(credentials.key.public_key[:8], 16))
+
+    def set_node_urls(self, urls: Sequence[str]) -> None:
+        """Use another list of nodes from the next attempt on."""
+        if tuple(urls) != self.node_urls:
+            self.node_urls = tuple(urls)
+            self.monitor.set_node_urls(urls)
+            self.select_node(self._rank)
+
+    def adopt_node_urls(self, urls: Sequence[str]) -> bool:
+        """Use the ``urls`` of a signed round record, and return whether they apply.
+
+        A client that uses none of them reaches the pool under other names, such as a load balancer's.
+        """
+        if set(urls).isdisjoint(self.node_urls):
+            return False
+        self.set_node_urls(urls)
+        return True
+
+    def select_node(self, rank: int) -> None:
+        """Move to the first usable node for ``rank``. Consecutive ranks spread evenly, also after a node fails."""
+        self._rank, node_count = rank, len(self.node_urls)
+        cycle, first = divmod(rank, node_count)
+        others = [(first + 1 + (cycle + step) % (node_count - 1)) % node_count for step in range(node_count - 1)]
+        self._node_order = [first, *others]
+        self.return_to_first_node()
+
+    def return_to_first_node(self) -> None:
+        """After a short outage, most sites would otherwise stay on the node that was ready first."""
+        self.node_index = self._find_usable_node(self._node_order)
+
+    def leave_node(self, node_index: int, preferred_nodes: Sequence[int] = ()) -> None:
+        """Move to the next usable node, unless a concurrent operation has already left ``node_index``."""
+        if self.node_index == node_index:
+            start = self._node_order.index(node_index) + 1
+            candidates = (self._node_order[start:] + self._node_order[: start - 1]) or [node_index]
+            self.node_index = self._find_usable_node(sorted(candidates, key=lambda index: index not in preferred_nodes))
+            if self.node_index in preferred_nodes:  # The pool has divided the sites by the nodes' speeds.
+                self._node_order.sort(key=lambda index: index != self.node_index)
+
+    def _find_usable_node(self, candidates: list[int]) -> int:
+        return min(candidates, key=lambda index: (self.monitor.is_suspected(index), self.monitor.is_avoided(index)))
+
+    def should_avoid_node(self, node_index: int) -> bool:
+        """A site that can reach no better node stays, and so does a client that never fails over."""
+        monitor = self.monitor
+        if self.options.retry_timeout_s == 0 or not monitor.is_avoided(node_index):
+            return False
+        return any(not monitor.is_suspected(index) and not monitor.is_avoided(index) for index in self._node_order)
+
+    async def run_operation(self, operation: Callable[[Attempt], Awaitable[T]]) -> T:
+        """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason."""
+        errors: dict[str, RefusalError] = {}
+        failure_count = node_failure_count = stall_count = 0
+        first_failure_at: float | None = None
+        while True:
+            if self.should_avoid_node(self.node_index):
+                self.leave_node(self.node_index)
+            attempt = Attempt(self, self.node_index, self.node_urls[self.node_index])
+            try:
+                # Each stall doubles the timeouts, so that an operation completes on a cluster that is only slow.
+                return await self._watchdog.supervise_attempt(attempt, operation, 2 ** min(stall_count, 4))
+            except RefusalError as error:
+                if not error.reason.is_retryable:
+                    raise
+                errors[attempt.node_url] = failure = error
+            if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
+                raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
+            failed_at = time.monotonic()
+            # A node queues downloads, so this one may wait for the others that share the link.
+            if first_failure_at is None or (
+                attempt.is_download and self.options.link.has_download_advanced(first_failure_at)
+            ):
+                first_failure_at = failed_at
+            self._check_retry_timeout(failed_at - first_failure_at, failure, errors)
+            if failed_at - first_failure_at >= LASTING_FAILURE_S:
+                self.lasting_failure.set()
+            failure_count += 1
+            node_failure_count += 1
+            stall_count += isinstance(failure, StallError)
+            if await self._should_leave_node(attempt.node_index, failure, node_failure_count):
+                self.leave_node(attempt.node_index, attempt.preferred_nodes)
+                node_failure_count = 0
+                if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
+                    attempt.reset_connection()
+            if failure_count > 1:
+                backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))
+                await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
+
+    def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
+        """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
+        timeout_s = self.options.retry_timeout_s
+        causes = "; ".join(f"{url}: {error.message}" for url, error in sorted(errors.items()))
+        if timeout_s is None:
+            if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
+                self._warned_at = time.monotonic()
+                details = {"advice": advice} if (advice := self.options.outage_advice) else {}
+                logger.warning("no node is available; retrying", duration_s=round(duration_s), cause=causes, **details)
+        elif duration_s >= timeout_s:
+            message = f"no node completed the request within {timeout_s:g} s ({causes})"
+            raise UnavailableError(message, failure.reason)
+
+    async def _should_leave_node(self, node_index: int, failure: RefusalError, node_failure_count: int) -> bool:
+        """A node that may be ready gets a second attempt: an upload resumes only on the node that has its bytes."""
+        if failure.reason in (Reason.OFFSET_MISMATCH, Reason.RATE_LIMITED):
+            return node_failure_count >= 8
+        if isinstance(failure, IdleConnectionError):
+            return node_failure_count >= 2
+        if isinstance(failure.__cause__, aiohttp.ClientConnectorError):
+            self.monitor.suspect_node(node_index)
+            return True
+        is_refused_by_node = failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL)
+        if isinstance(failure, StallError | ProxyLimitError) or is_refused_by_node or node_failure_count >= 2:
+            return True
+        return failure.__cause__ is None and await self.monitor.detect_failure(node_index)

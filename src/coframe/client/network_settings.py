@@ -1,0 +1,73 @@
+"""The ``[network]`` table of ``site.toml``, which applies to every command that uses the directory's credentials."""
+
+import urllib.request
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import unquote, urlsplit
+
+import msgspec
+
+from coframe.client.connection import ClientOptions
+from coframe.client.link import Link
+from coframe.protocol.config_files import ConfigError, convert_config, read_toml
+from coframe.protocol.members import PoolIdentity
+
+SETTINGS_FILE_NAME = "site.toml"
+
+PositiveNumber = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
+
+
+class NetworkSettings(msgspec.Struct, frozen=True):
+    proxy: str | None = None  # None follows HTTPS_PROXY, HTTP_PROXY and NO_PROXY; "" connects directly.
+    upload_mbit_s: PositiveNumber | None = None
+    download_mbit_s: PositiveNumber | None = None
+
+
+def load_network_settings(directory: Path) -> NetworkSettings:
+    """Return the defaults if there is no file. The file's other tables are not validated."""
+    path = directory / SETTINGS_FILE_NAME
+    table = read_toml(path).get("network", {}) if path.exists() else {}
+    return convert_config(table, NetworkSettings, f"{path}, table [network]")
+
+
+def build_client_options(
+    network: NetworkSettings, identity: PoolIdentity, retry_timeout_s: float | None
+) -> ClientOptions:
+    link = Link(network.upload_mbit_s, network.download_mbit_s)
+    return ClientOptions(retry_timeout_s, _select_proxy(network.proxy, identity), link)
+
+
+def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
+    proxy = configured
+    if proxy is None:
+        node = urlsplit(identity.node_urls[0])
+        if node.hostname in ("localhost", "127.0.0.1", "::1") or urllib.request.proxy_bypass(node.netloc):
+            return None
+        proxy = urllib.request.getproxies().get(node.scheme)
+    if not proxy:
+        return None
+    proxy = proxy if "://" in proxy else f"http://{proxy}"
+    _check_proxy_url(proxy)
+    if identity.ca_certificate is not None and urlsplit(proxy).scheme == "https":
+        # aiohttp would verify the proxy's certificate against the pool's CA.
+        raise ConfigError("the proxy URL has scheme 'https', expected 'http'; the tunnel to the nodes has its own TLS")
+    return proxy
+
+
+def _check_proxy_url(proxy: str) -> None:
+    """The messages omit the URL, which may hold a password."""
+    try:
+        url = urlsplit(proxy)
+        is_valid = bool(url.hostname) and url.port != 0
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise ConfigError("the proxy URL has an invalid host or port; percent-encode any / ? or # in its password")
+    if url.scheme not in ("http", "https"):
+        raise ConfigError(f"the proxy URL has scheme {url.scheme!r}, expected 'http' or 'https'")
+    user_info = unquote(url.netloc.rpartition("@")[0], errors="ignore")
+    if "\\" in url.netloc or ":" in unquote(url.username or "") or any(ord(character) > 255 for character in user_info):
+        raise ConfigError(
+            "the proxy URL has an invalid user name or password, expected only Latin-1 characters, no colon in the "
+            "name, and %5C for a backslash"
+        )

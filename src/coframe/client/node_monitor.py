@@ -1,0 +1,158 @@
+"""Distinguishes a failed node from a busy one by comparing its readiness probe with the other nodes' probes."""
+
+import asyncio
+import math
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import aiohttp
+
+from coframe.client.http_session import NETWORK_ERRORS, create_session
+from coframe.protocol.members import PoolIdentity
+from coframe.protocol.routing import AVOID_NODES_HEADER, parse_node_indices
+
+PROBE_TARGET = "/ready"
+PROBE_REUSE_S = 0.3
+PROBE_TIMEOUT_S = 10.0
+RECOVERY_PROBE_DELAY_S = 1.0
+GRACE_PERIOD_S = 0.6
+LATENCY_FACTOR = 4
+ADVICE_LIFETIME_S = 2.0
+
+
+@dataclass
+class _NodeState:
+    url: str
+    avoided_until: float = -math.inf
+    probe: asyncio.Task[bool] | None = None
+    probe_ended_at: float = 0.0
+    next_probe: asyncio.TimerHandle | None = None
+    is_suspected: bool = False
+    progress_at: float = -math.inf  # When the node last accepted bytes of an upload.
+    unreachable_at: float = -math.inf  # When a probe last got no HTTP reply.
+
+
+class NodeMonitor:
+    """Clients of one pool in one event loop can share a monitor, and then share its probes and conclusions."""
+
+    def __init__(self, identity: PoolIdentity, proxy: str | None = None) -> None:
+        self._identity = identity
+        self._proxy = proxy
+        self._session: aiohttp.ClientSession | None = None
+        self._nodes = [_NodeState(url) for url in identity.node_urls]
+        self._node_count = len(self._nodes)
+
+    def set_node_urls(self, urls: Sequence[str]) -> None:
+        """The state of a removed node stays, for the requests that are still on it."""
+        self._nodes += map(_NodeState, urls[len(self._nodes) :])
+        self._node_count = len(urls)
+        for node, url in zip(self._nodes, urls, strict=False):
+            node.url = url
+
+    async def close(self) -> None:
+        for node in self._nodes:
+            if node.next_probe is not None:
+                node.next_probe.cancel()
+        probes = [node.probe for node in self._nodes if node.probe is not None]
+        for probe in probes:
+            probe.cancel()
+        await asyncio.gather(*probes, return_exceptions=True)
+        if self._session is not None:
+            await self._session.close()
+
+    def is_suspected(self, node_index: int) -> bool:
+        """Return whether the node's last probe failed. Such a node is probed in the background until it is ready."""
+        return self._nodes[node_index].is_suspected
+
+    def is_avoided(self, node_index: int) -> bool:
+        """Return whether the pool has just named the node as slow or lost."""
+        return time.monotonic() < self._nodes[node_index].avoided_until
+
+    def record_advice(self, reply_headers: Mapping[str, str]) -> None:
+        for node_index in parse_node_indices(reply_headers.get(AVOID_NODES_HEADER, "")):
+            if node_index < self._node_count:
+                self._nodes[node_index].avoided_until = time.monotonic() + ADVICE_LIFETIME_S
+
+    def suspect_node(self, node_index: int) -> None:
+        node = self._nodes[node_index]
+        node.is_suspected = True
+        if node.next_probe is not None:
+            node.next_probe.cancel()
+        node.next_probe = asyncio.get_running_loop().call_later(RECOVERY_PROBE_DELAY_S, self._start_probe, node_index)
+
+    def has_recovered(self, node_index: int, since: float) -> bool:
+        """Return whether the node is ready but was unreachable after ``since``, so that it may have rebooted."""
+        node = self._nodes[node_index]
+        return node.unreachable_at > since and not node.is_suspected
+
+    def record_progress(self, node_index: int) -> None:
+        self._nodes[node_index].progress_at = time.monotonic()
+
+    async def detect_failure(
+        self, node_index: int, grace_period_s: float = GRACE_PERIOD_S, extra_timeout_s: float = 0.0
+    ) -> bool:
+        """Return True if the node is not ready while another node is.
+
+        If no node is ready, the cause is an election, the client's own link or general overload, and a failover
+        would only discard the bytes that were already sent. ``extra_timeout_s`` applies only to an unanswered probe.
+        """
+        probe = self._start_probe(node_index)
+        await asyncio.wait([probe], timeout=grace_period_s)
+        if probe.done() and probe.result():
+            return False
+        started_at = time.monotonic()
+        if (ready_index := await self._wait_for_other_node(node_index, probe)) is None:
+            return False
+        latency_s = time.monotonic() - started_at
+        if probe.done() and not probe.result():
+            # After an election, the nodes do not all become ready at the same instant.
+            await asyncio.sleep(min(grace_period_s, 1.1 * PROBE_REUSE_S))
+            probe = self._start_probe(node_index)
+        deadline = time.monotonic() + grace_period_s + extra_timeout_s + LATENCY_FACTOR * latency_s
+        while not probe.done() and (remaining_s := deadline - time.monotonic()) > 0:
+            if self.is_avoided(node_index):
+                return True
+            self._start_probe(ready_index)  # Its reply says when the pool has given up on the node.
+            await asyncio.wait([probe], timeout=min(remaining_s, PROBE_REUSE_S / 2))
+        if probe.done() and probe.result():
+            return False
+        if not probe.done() and time.monotonic() - self._nodes[node_index].progress_at < GRACE_PERIOD_S:
+            return False  # The probe is queued behind the transfers that the node still serves.
+        self.suspect_node(node_index)
+        return True
+
+    async def _wait_for_other_node(self, node_index: int, own_probe: asyncio.Task[bool]) -> int | None:
+        """Return the first other node that is ready; None if none is, or if ``own_probe`` succeeds first."""
+        indices = {self._start_probe(index): index for index in range(self._node_count) if index != node_index}
+        pending = {own_probe, *indices}
+        while pending - {own_probe}:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if own_probe in done and own_probe.result():
+                return None
+            if ready := [indices[probe] for probe in done if probe.result()]:
+                return ready[0]
+        return None
+
+    def _start_probe(self, node_index: int) -> asyncio.Task[bool]:
+        """Return the running probe, a very recent one, or a new one."""
+        node = self._nodes[node_index]
+        if node.probe is None or (node.probe.done() and time.monotonic() - node.probe_ended_at > PROBE_REUSE_S):
+            node.probe = asyncio.create_task(self._send_probe(node_index))
+        return node.probe
+
+    async def _send_probe(self, node_index: int) -> bool:
+        if self._session is None:
+            self._session = create_session(self._identity, self._proxy)
+        node = self._nodes[node_index]
+        url = node.url + PROBE_TARGET
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(url, allow_redirects=False) as response:
+                is_ready = response.status == 200
+                self.record_advice(response.headers)
+        except NETWORK_ERRORS:
+            is_ready, node.unreachable_at = False, time.monotonic()
+        node.probe_ended_at, node.is_suspected = time.monotonic(), False
+        if not is_ready and node_index < self._node_count:
+            self.suspect_node(node_index)
+        return is_ready

@@ -1,0 +1,328 @@
+"""A typed client for the pool's HTTP API. It verifies the pool's signature on everything that it returns."""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import structlog
+from blake3 import blake3
+from msgspec import UNSET
+
+from coframe.client.attempt import Attempt
+from coframe.client.connection import Connection
+from coframe.client.credentials import Credentials
+from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
+from coframe.protocol.api import (
+    MAX_PAGE_SIZE,
+    DeltaReader,
+    JoinRequest,
+    PoolSettings,
+    RosterEntry,
+    RoundOutcome,
+    RoundStatus,
+    SubmissionStatus,
+    format_blob_target,
+)
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, hash_bytes
+from coframe.protocol.entry_proofs import EntryProof
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.members import Member
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_extracts import ReportExtract
+from coframe.protocol.report_proofs import ReportProof
+from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
+from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.files import PRIVATE_FILE_MODE
+
+__all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
+
+SLOW_DOWNLOAD_S = 5.0
+
+logger = structlog.get_logger()
+
+T = TypeVar("T")
+
+
+class PoolClient:
+    """Use as ``async with PoolClient(credentials) as client``.
+
+    Every method retries and fails over on retryable errors, and raises ``RefusalError`` for any other refusal.
+    """
+
+    def __init__(self, credentials: Credentials, options: ClientOptions | None = None) -> None:
+        self.credentials = credentials
+        self.connection = Connection(credentials, options or ClientOptions())
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self.connection.close()
+
+    async def request(self, method: str, target: str, reply_type: type[T], message: object = None) -> T:
+        """Send ``message`` as JSON to any endpoint and decode the reply. Signatures in it are not verified."""
+        reply: T = await self._send_request(Request(method, target, reply_type, message))
+        return reply
+
+    async def join_pool(self, token: str) -> Member:
+        return await self.request("POST", "/v1/join", Member, JoinRequest(token))
+
+    async def get_member(self) -> Member:
+        return await self.request("GET", "/v1/member", Member)
+
+    async def get_round(self, after: int = 0, wait_ms: int = 0) -> RoundStatus:
+        """Return the newest round, after waiting up to ``wait_ms`` for one whose number exceeds ``after``."""
+        target = f"/v1/round?after={after}&wait_ms={wait_ms}&version={FORMAT_VERSION}"
+        status = await self.request("GET", target, RoundStatus)
+        self._verify_signatures(status.record)
+        return status
+
+    async def send_commitment(self, commitment: Signed[Commitment]) -> SubmissionStatus:
+        return self._verify_status(await self._send_request(_build_commitment_request(commitment)))
+
+    async def submit_payload(
+        self, commitment: Signed[Commitment], payload: Bytes, before_chunk: UploadHook | None = None
+    ) -> SubmissionStatus:
+        """Send the commitment and whatever part of ``payload`` the node lacks. The returned status has a receipt."""
+        view = memoryview(payload).cast("B")
+
+        async def upload_remainder(attempt: Attempt) -> SubmissionStatus:
+            status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment))
+            if status.receipt is None:
+                if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
+                    raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")
+                start = status.upload_offset
+                target = f"/v1/rounds/{commitment.message.round_number}/payload?offset={start}"
+                hook = None if before_chunk is None else lambda offset: before_chunk(start + offset)
+                status = await attempt.send_request(
+                    Request("PUT", target, SubmissionStatus, body=view[start:], is_body_signed=False, before_chunk=hook)
+                )
+            if status.receipt is None:
+                raise UnavailableError("the node received the payload but returned no receipt")
+            return status
+
+        return self._verify_status(await self.connection.run_operation(upload_remainder))
+
+    async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
+        """After a failure, the answer is sent again only while its challenge is open. Those attempts resume."""
+        target, view = f"/v1/rounds/{round_number}/answers/{exchange_index}", memoryview(answer).cast("B")
+        is_retry, may_resume = False, True
+
+        async def send_request(attempt: Attempt, request: Request) -> SubmissionStatus:
+            status: SubmissionStatus = await attempt.send_request(request)
+            return status
+
+        async def send_while_open(attempt: Attempt) -> SubmissionStatus:
+            nonlocal is_retry, may_resume
+            if is_retry:
+                status = await send_request(attempt, _build_status_request(round_number, True))
+                if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
+                    return status
+                # A node that has every byte is storing them, which a resumed request would interrupt.
+                if may_resume and (offset := status.answer_offset) is not UNSET and offset < len(view):
+                    request = Request(
+                        "PUT",
+                        f"{target}?offset={offset}",
+                        SubmissionStatus,
+                        body=view[offset:],
+                        body_hash=hash_bytes(view),
+                    )
+                    try:
+                        return await send_request(attempt, request)
+                    except RefusalError as error:
+                        if error.reason != Reason.UNAUTHENTICATED:
+                            raise
+                        may_resume = False  # A load balancer may have chosen a node of a release that ignores `offset`.
+            is_retry = True
+            return await send_request(attempt, Request("PUT", target, SubmissionStatus, body=answer))
+
+        return self._verify_status(await self.connection.run_operation(send_while_open))
+
+    async def get_submission(self, round_number: int) -> SubmissionStatus:
+        return self._verify_status(await self._send_request(_build_status_request(round_number)))
+
+    async def get_outcome(self, round_number: int, wait_ms: int = 0) -> RoundOutcome | None:
+        """Return None if the round has not ended within ``wait_ms``."""
+        request = Request("GET", f"/v1/rounds/{round_number}/outcome?wait_ms={wait_ms}", RoundOutcome)
+        outcome: RoundOutcome | None = await self._send_request(request)
+        if outcome is not None:
+            receipt = None if outcome.submission is None else outcome.submission.receipt
+            self._verify_signatures(outcome.result, outcome.revision, receipt)
+        return outcome
+
+    async def get_roster_entry(self, round_number: int) -> RosterEntry:
+        return await self.request("GET", f"/v1/rounds/{round_number}/roster-entry", RosterEntry)
+
+    async def get_report_proof(
+        self, round_number: int, proof_type: type[ReportProof | EntryProof]
+    ) -> ReportProof | EntryProof:
+        """``proof_type`` is that of the round's ``RecordRules``."""
+        return await self.request("GET", f"/v1/rounds/{round_number}/proof", proof_type)
+
+    async def prove_receipt(
+        self, receipt: Signed[Receipt], proof_type: type[ReportProof | EntryProof]
+    ) -> ReportProof | EntryProof:
+        return await self.request("POST", f"/v1/rounds/{receipt.message.round_number}/proof", proof_type, receipt)
+
+    async def get_report_extract(self, round_number: int) -> ReportExtract:
+        return await self.request("GET", f"/v1/rounds/{round_number}/extract", ReportExtract)
+
+    async def get_open_report(self, round_number: int) -> RoundReport:
+        return await self.request("GET", f"/v1/rounds/{round_number}/open-report", RoundReport)
+
+    async def list_readers(self) -> list[DeltaReader]:
+        return await self.request("GET", "/v1/readers", list[DeltaReader])
+
+    async def list_cosignatures(self) -> list[Signed[Cosignature]]:
+        """Return each auditor's newest cosignature. The auditors' signatures are not verified."""
+        return await self.request("GET", "/v1/cosignatures", list[Signed[Cosignature]])
+
+    async def put_cosignature(self, cosignature: Signed[Cosignature]) -> None:
+        await self.request("PUT", "/v1/cosignature", object, cosignature)
+
+    async def get_head(self) -> Signed[Revision]:
+        head = await self.request("GET", "/v1/head", Signed[Revision])
+        self._verify_signatures(head)
+        return head
+
+    async def list_revisions(self, start: int = 0, limit: int | None = None) -> list[Signed[Revision]]:
+        """Return up to ``limit`` revisions from number ``start``; None fetches every page."""
+        return await self._list_pages("/v1/revisions", list[Signed[Revision]], lambda item: item.number, start, limit)
+
+    async def list_results(self, start: int = 1, limit: int | None = None) -> list[Signed[RoundResult]]:
+        """Return up to ``limit`` results from round ``start``; None fetches every page."""
+        page_type = list[Signed[RoundResult]]
+        return await self._list_pages("/v1/results", page_type, lambda item: item.round_number, start, limit)
+
+    async def get_settings(self) -> PoolSettings:
+        return await self.request("GET", "/v1/admin/settings", PoolSettings)
+
+    async def put_settings(self, settings: PoolSettings) -> None:
+        await self.request("PUT", "/v1/admin/settings", object, settings)
+
+    async def list_members(self) -> list[Member]:
+        return await self.request("GET", "/v1/admin/members", list[Member])
+
+    async def put_members(self, members: Sequence[Member]) -> None:
+        await self.request("PUT", "/v1/admin/members", object, list(members))
+
+    async def put_config(self, config: PoolConfig) -> BlobRef:
+        return await self.request("PUT", "/v1/admin/config", BlobRef, config)
+
+    async def put_assets(self, data: Bytes) -> BlobRef:
+        blob: BlobRef = await self._send_request(Request("PUT", "/v1/admin/assets", BlobRef, body=data))
+        return blob
+
+    async def download_message(self, blob: BlobRef, message_type: type[T]) -> T:
+        return decode_message(await self.download_blob(blob), message_type)
+
+    async def download_blob(self, blob: BlobRef) -> bytearray:
+        content = bytearray(blob.size)
+        await self.download_into(blob, memoryview(content))
+        return content
+
+    async def download_into(self, blob: BlobRef, buffer: memoryview) -> None:
+        """Fill the first ``blob.size`` bytes of ``buffer``. Its content is undefined after an error."""
+
+        def write_chunk(offset: int, chunk: bytes) -> None:
+            buffer[offset : offset + len(chunk)] = chunk
+
+        await self._download_intact_copy(blob, write_chunk)
+
+    async def download_file(self, blob: BlobRef, path: Path) -> None:
+        """Create the owner-only file ``path``, which appears only once its content is verified."""
+        partial_path = path.with_name(f"{path.name}.{os.urandom(4).hex()}.partial")
+        try:
+            with open(os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE), "wb") as file:
+
+                def write_chunk(offset: int, chunk: bytes) -> None:
+                    file.seek(offset)
+                    file.write(chunk)
+
+                await self._download_intact_copy(blob, write_chunk)
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+    async def _download_intact_copy(self, blob: BlobRef, write_chunk: Callable[[int, bytes], None]) -> None:
+        for _ in self.connection.node_urls:
+            with contextlib.suppress(IntegrityError):
+                return await self.download_chunks(blob, write_chunk)
+        return await self.download_chunks(blob, write_chunk)
+
+    async def download_chunks(self, blob: BlobRef, write_chunk: Callable[[int, bytes], None]) -> None:
+        """Pass each chunk and its offset to ``write_chunk`` once, in order, resuming on any node after a failure.
+
+        The chunks are unverified until this returns. After a hash mismatch, it leaves the node and raises.
+        """
+        hasher = blake3()
+        offset, started_at = 0, time.monotonic()
+
+        def receive_chunk(chunk: bytes) -> None:
+            nonlocal offset
+            if offset + len(chunk) > blob.size:
+                raise IntegrityError(f"the node sent more than the {blob.size} bytes of blob {blob.digest}")
+            hasher.update(chunk)
+            write_chunk(offset, chunk)
+            offset += len(chunk)
+
+        async def download_remainder(attempt: Attempt) -> None:
+            if offset < blob.size:
+                target = format_blob_target(blob)
+                await attempt.send_request(Request("GET", target, range_start=offset, receive_chunk=receive_chunk))
+            if hasher.hexdigest() != blob.digest:
+                raise IntegrityError(f"the downloaded blob has hash {hasher.hexdigest()}, expected {blob.digest}")
+
+        try:
+            await self.connection.run_operation(download_remainder)
+        except IntegrityError:
+            self.connection.leave_node(self.connection.node_index)
+            raise
+        if (duration_s := time.monotonic() - started_at) >= SLOW_DOWNLOAD_S:
+            logger.info("slow download", kind=str(blob.kind), bytes=blob.size, duration_s=round(duration_s))
+
+    async def _send_request(self, request: Request) -> Any:
+        return await self.connection.run_operation(lambda attempt: attempt.send_request(request))
+
+    async def _list_pages(
+        self, path: str, page_type: Any, get_number: Callable[[Any], int], start: int, limit: int | None
+    ) -> list[Any]:
+        items: list[Any] = []
+        while limit is None or len(items) < limit:
+            page_size = MAX_PAGE_SIZE if limit is None else min(MAX_PAGE_SIZE, limit - len(items))
+            page = await self.request("GET", f"{path}?start={start}&limit={page_size}", page_type)
+            self._verify_signatures(*page)
+            items += page
+            if len(page) < page_size:
+                break
+            start = get_number(page[-1].message) + 1
+        return items
+
+    def _verify_status(self, status: SubmissionStatus) -> SubmissionStatus:
+        self._verify_signatures(status.receipt)
+        return status
+
+    def _verify_signatures(self, *messages: Signed[Any] | None) -> None:
+        for signed in messages:
+            if signed is not None:
+                try:
+                    verify_message(signed, self.credentials.identity.public_key)
+                except RefusalError as error:
+                    raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
+
+
+def _build_commitment_request(commitment: Signed[Commitment]) -> Request:
+    return Request("POST", f"/v1/rounds/{commitment.message.round_number}/commitment", SubmissionStatus, commitment)
+
+
+def _build_status_request(round_number: int, includes_answer_offset: bool = False) -> Request:
+    query = "?answer_offset=1" if includes_answer_offset else ""
+    return Request("GET", f"/v1/rounds/{round_number}/submission{query}", SubmissionStatus)

@@ -1,0 +1,76 @@
+"""Abandons an attempt whose node has failed, or whose connection carries nothing."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from coframe.client.attempt import Attempt, ClientState
+from coframe.client.http_session import measure_receive_idle_time
+from coframe.client.node_monitor import GRACE_PERIOD_S
+from coframe.protocol.errors import UnavailableError
+
+PROBE_INTERVAL_S = 0.5
+MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies, except in a download.
+MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
+SLOW_NODE_GRACE_S = 2.0  # For a body in progress. A slow node gets no new work, so it can often finish this.
+
+T = TypeVar("T")
+
+
+class StallError(UnavailableError):
+    """An attempt was abandoned because its node stopped responding."""
+
+
+class IdleConnectionError(StallError):
+    """The node is ready, but a firewall or a proxy may have dropped the connection without closing it."""
+
+
+@dataclass(frozen=True)
+class Watchdog:
+    client: ClientState
+    should_avoid_node: Callable[[int], bool]
+
+    async def supervise_attempt(
+        self, attempt: Attempt, operation: Callable[[Attempt], Awaitable[T]], timeout_factor: int
+    ) -> T:
+        work = asyncio.ensure_future(operation(attempt))
+        watchdog = asyncio.create_task(self._wait_for_stall(attempt, timeout_factor))
+        try:
+            await asyncio.wait([work, watchdog], return_when=asyncio.FIRST_COMPLETED)
+            if work.done():
+                return work.result()
+            attempt.drop_unsent_bytes()
+            raise watchdog.result()
+        finally:
+            watchdog.cancel()
+            if work.cancel():
+                await asyncio.gather(work, return_exceptions=True)
+
+    async def _wait_for_stall(self, attempt: Attempt, timeout_factor: int) -> StallError:
+        grace_period_s, node_index = GRACE_PERIOD_S * timeout_factor, attempt.node_index
+        avoided_at = math.inf
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            idle_s = attempt.get_idle_duration()
+            timeout_s = attempt.expected_wait_s + self.client.idle_timeout_s * timeout_factor
+            # A download gets interim replies only in the node's queue, where a retry would lose its position.
+            is_overdue = idle_s >= MAX_PROCESSING_S and not attempt.is_download
+            if idle_s >= timeout_s and (is_overdue or measure_receive_idle_time(attempt.tcp_socket) >= timeout_s):
+                return IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
+            # A transfer that advances is probed too: the reply says whether the node is slow.
+            extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
+            started_at = time.monotonic()
+            has_failed = await self.client.monitor.detect_failure(node_index, grace_period_s, extra_timeout_s)
+            if self.should_avoid_node(node_index):
+                avoided_at = min(avoided_at, time.monotonic())
+                if has_failed or not attempt.upload_duration_s or time.monotonic() - avoided_at >= SLOW_NODE_GRACE_S:
+                    return StallError("the pool reports that the node is slow or lost")
+            idle_s = attempt.get_idle_duration()
+            if idle_s < max(PROBE_INTERVAL_S, time.monotonic() - started_at):
+                continue
+            # A machine that lost power closed no connection, so the reply to this attempt would never arrive.
+            if has_failed or self.client.monitor.has_recovered(node_index, time.monotonic() - idle_s):
+                return StallError(f"the node made no progress for {idle_s:.1f} s")

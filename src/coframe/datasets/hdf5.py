@@ -1,0 +1,322 @@
+"""robomimic and LIBERO HDF5 (many episodes in a file) and ALOHA HDF5 (one episode in a file)."""
+
+import json
+import math
+from collections import ChainMap
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import h5py
+import numpy as np
+
+from coframe.datasets.disk_cache import describe_files, mark_read_uncacheable
+from coframe.datasets.hdf5_links import iterate_source_files, lacks_storage, list_linked_files, open_file
+from coframe.datasets.images import convert_to_rgb, decode_image
+from coframe.datasets.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
+from coframe.datasets.options import LogOptions
+from coframe.datasets.reader import (
+    Columns,
+    EpisodeProblem,
+    Frame,
+    FrameHandler,
+    LogEpisode,
+    LogError,
+    Recording,
+    Values,
+    Vectors,
+    attribute_errors,
+)
+from coframe.datasets.tabular import ColumnMasks, join_columns, select_columns
+
+_ACTION_KEYS = ("action", "actions", "base_action")
+_CHANNEL_COUNTS = (1, 3, 4)
+_FRAMES_PER_READ = 8
+_LIBERO_CAMERAS = frozenset(("agentview_rgb", "eye_in_hand_rgb"))
+_METADATA_CACHE_BYTES = 256 << 10
+
+
+def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
+    """Return row `offset` + i for each frame i. The last frame, which no action follows, repeats the last row."""
+    indices = (np.array(frames) + offset).clip(max=len(dataset) - 1)
+    rows = np.asarray(dataset[indices[0] : indices[-1] + 1], np.float64)
+    return np.asarray(rows.reshape(len(rows), -1)[indices - indices[0]])
+
+
+class _Location(NamedTuple):
+    group_name: str  # In the opened file. `Group.name` is the name in the file that an external link leads to.
+    linked_paths: tuple[Path, ...]
+
+
+@dataclass(frozen=True)
+class _Reader:
+    path: Path
+    camera_keys: list[str]
+    action_masks: ColumnMasks
+    state_masks: ColumnMasks
+    frame_period_s: float | None
+    action_offset: int  # 1 if row i holds the observation that follows action i.
+    is_bottom_up: tuple[bool, ...]  # For each camera.
+    swaps_red_blue: bool  # Of encoded images.
+
+    def read_vectors(self, location: _Location, frames: range) -> Vectors:
+        with attribute_errors(self.path), open_file(self.path) as file:
+            group, offset = file[location.group_name], self.action_offset
+            return Vectors(
+                np.array(frames) * (self.frame_period_s or 1.0),
+                join_columns(self.action_masks, len(frames), lambda key: _read_rows(group[key], frames, offset)),
+                join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames)),
+            )
+
+    def read_images(
+        self, location: _Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler
+    ) -> None:
+        with attribute_errors(self.path), open_file(self.path) as file:
+            images = file[location.group_name][self.camera_keys[camera_index]]
+            fill_value = images.fillvalue if images.ndim == 4 else None
+            for frames in ranges:
+                for first in frames[::_FRAMES_PER_READ]:
+                    for index, image in enumerate(images[first : min(first + _FRAMES_PER_READ, frames.stop)], first):
+                        if images.ndim == 4:
+                            if _has_only_value(image, fill_value) and _has_earlier_written_frame(images, index):
+                                raise LogError(
+                                    f"{self.path}: frame {index} of {images.name} was never written: every value is "
+                                    f"the fill value {fill_value}"
+                                )
+                            is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
+                            frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
+                        else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
+                            frame = decode_image(bytes(image))[..., :: -1 if self.swaps_red_blue else 1]
+                        on_frame(frame[::-1] if self.is_bottom_up[camera_index] else frame)
+
+    def describe_version(self, location: _Location) -> object:
+        return describe_files([self.path, *location.linked_paths])
+
+    def list_keys(self) -> list[str]:
+        return [*self.camera_keys, *self.action_masks, *self.state_masks]
+
+    def count_frames(self, group: h5py.Group) -> int:
+        """Raises LogError if the arrays of the episode in `group` are inconsistent."""
+        if absent := [key for key in self.list_keys() if group.get(key) is None]:
+            raise LogError(f"{self.path}: {group.name} has no {absent[0]}")
+        images, masks = group[self.camera_keys[0]], self.action_masks | self.state_masks
+        for key in (*self.camera_keys[1:], *masks):
+            dataset = group[key]
+            row_shape = (len(masks[key]),) if key in masks else dataset.shape[1:]
+            # Some recorders also store the frame that follows the last action.
+            max_shortfall = 1 - self.action_offset if key in self.action_masks and key not in self.state_masks else 0
+            has_expected_length = 0 <= len(images) - len(dataset) <= max_shortfall
+            if not has_expected_length or math.prod(dataset.shape[1:]) != math.prod(row_shape):
+                raise LogError(
+                    f"{self.path}: {dataset.name} has shape {dataset.shape}, "
+                    f"expected {(len(images), *row_shape)} to match {images.name}"
+                )
+        for key in self.camera_keys:
+            if _has_unwritten_end(group[key]):
+                raise LogError(
+                    f"{self.path}: {group[key].name} ends with frames that were never written: every value of frame "
+                    f"{len(images) - 1} is the fill value {group[key].fillvalue}"
+                )
+        return len(images)
+
+
+def _has_only_value(image: Frame, value: object) -> bool:
+    return bool((image[0] == value).all() and (image == value).all())
+
+
+def _is_written(images: h5py.Dataset, index: int) -> bool:
+    return any((images[selection] != images.fillvalue).any() for selection in ((index, 0), index))
+
+
+def _has_earlier_written_frame(images: h5py.Dataset, index: int) -> bool:
+    """Probe frames 0, 1, 3, 7 and so on below `index`, and its predecessor. A camera can start with black frames."""
+    probed_indices = [(1 << exponent) - 1 for exponent in range(index.bit_length())]
+    return index > 0 and any(_is_written(images, probed) for probed in (*probed_indices, index - 1))
+
+
+def _has_unwritten_end(images: h5py.Dataset) -> bool:
+    """Whether only the last frames have the fill value. Partly written storage is allocated in whole."""
+    if images.dtype != np.uint8 or not images.size:
+        return False
+    return not _is_written(images, len(images) - 1) and _has_earlier_written_frame(images, len(images) - 1)
+
+
+def _is_camera(item: object, allow_encoded: bool) -> bool:
+    if not isinstance(item, h5py.Dataset):
+        return False
+    if item.ndim == 4:
+        return item.dtype == np.uint8 and (item.shape[3] in _CHANNEL_COUNTS or item.shape[1] in _CHANNEL_COUNTS)
+    return allow_encoded and (item.dtype == np.uint8 if item.ndim == 2 else item.ndim == 1 and item.dtype.kind in "SO")
+
+
+def _list_numeric_keys(group: h5py.Group, ancestors: tuple[h5py.Group, ...] = ()) -> list[str]:
+    """Unlike `visititems`, this follows soft and external links."""
+    keys = []
+    for key in sorted(group):
+        item = group.get(key)
+        if isinstance(item, h5py.Dataset) and item.ndim in (1, 2) and item.dtype.kind in "fiub":
+            keys.append(key)
+        elif isinstance(item, h5py.Group) and key != "next_obs" and item not in (*ancestors, group):
+            keys += [f"{key}/{name}" for name in _list_numeric_keys(item, (*ancestors, group))]
+    return keys
+
+
+def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5py.Group]]:
+    """Return the format, the key of the cameras within an episode, and each episode's group."""
+    if "observations/images" in file:
+        return "aloha", "observations/images", {path.stem: file}
+    if isinstance(file.get("data"), h5py.Group):
+        return "robomimic", "obs", file["data"]
+    raise LogError(
+        f"{path} has the groups {list(file)}, expected data/demo_N (robomimic) or observations/images (ALOHA)"
+    )
+
+
+def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], image_key: str) -> str | None:
+    """Return the name of the first episode with observations. An empty one or a dangling link would hide keys."""
+    fallback, empty_name = None, None
+    for name in names:
+        if isinstance(group := groups.get(name), h5py.Group) and isinstance(images := group.get(image_key), h5py.Group):
+            if all(isinstance(item, h5py.Dataset) and not item.size for item in map(images.get, images)):
+                empty_name = empty_name or name
+                continue
+            has_all_keys = all(parent.get(key) is not None for parent in (group, images) for key in parent)
+            if has_all_keys and getattr(group.get("actions"), "size", None) != 0:
+                return name
+            fallback = fallback or name
+    return fallback or empty_name
+
+
+def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
+    environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
+    rate = attributes.get("fps") or attributes.get("frame_rate") or environment.get("control_freq")
+    if rate is not None and not 0 < float(rate) < math.inf:
+        raise ValueError(f"the frame rate is {rate}, expected a positive number")
+    return None if rate is None else float(rate)
+
+
+class _Conventions(NamedTuple):
+    frame_rate: float | None
+    is_libero: bool
+    is_bottom_up: bool
+
+
+def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
+    """Each attribute comes from the first of `owners` that has it. The frame rate can also be in their root groups."""
+    groups = [owner for owner in owners if owner is not None]
+    attributes: Mapping[str, Any] = ChainMap(*(group.attrs for group in groups))
+    if (frame_rate := _read_frame_rate(attributes)) is None:
+        with suppress(AttributeError, TypeError, ValueError):  # No format defines the attributes of a root group.
+            frame_rate = _read_frame_rate(ChainMap(*(group.file.attrs for group in groups)))
+    is_bottom_up = attributes.get("macros_image_convention") in ("opengl", b"opengl")
+    return _Conventions(frame_rate, "bddl_file_name" in attributes, is_bottom_up)
+
+
+def _read_camera_conventions(owner: h5py.Group, group: h5py.Group, camera_key: str) -> _Conventions:
+    """Images behind a link or a virtual dataset have the attributes of their own file, unless `owner` has them."""
+    conventions = {
+        _read_conventions(owner, group.file.get("data"), file.get("data"))
+        for file in iterate_source_files(group[camera_key])
+    }
+    if len(conventions) != 1:
+        raise LogError(
+            f"{owner.file.filename}: the sources of {group.name}/{camera_key} have {conventions}, expected one"
+        )
+    return conventions.pop()
+
+
+def _limit_metadata_cache(file: h5py.File) -> None:
+    """Indexing visits each group once. The default cache would keep about 12 kB for each."""
+    config = file.id.get_mdc_config()
+    config.set_initial_size = True
+    config.initial_size = config.min_size = config.max_size = _METADATA_CACHE_BYTES
+    file.id.set_mdc_config(config)
+
+
+def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
+    [path] = paths
+    with attribute_errors(path), open_file(path) as file:
+        _limit_metadata_cache(file)
+        format_name, image_key, groups = _find_groups(path, file)
+        names = sorted(groups, key=build_sort_key)
+        if (first_name := _choose_example(groups, names, image_key)) is None:
+            raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
+        first = groups[first_name]
+        # The attributes of an episode that an external link leads to are in its own file.
+        owner = file if format_name == "aloha" else file["data"]
+        cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
+        recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
+        camera_keys = [f"{image_key}/{camera}" for camera in recording.cameras]
+
+        def read_conventions(group: h5py.Group) -> list[_Conventions]:
+            if format_name == "aloha":
+                return [_read_conventions(owner, file.get("data"))] * len(camera_keys)
+            return [_read_camera_conventions(owner, group, key) for key in camera_keys]
+
+        conventions = [_read_conventions(owner, first.file.get("data"))] * len(camera_keys)
+        for group in map(groups.get, names):
+            with suppress(LogError), attribute_errors(path):  # Its episode reports the cause.
+                conventions = read_conventions(group)
+                break
+        if conventions[0].is_libero and format_name != "aloha":
+            recording.format = "libero"
+        elif format_name != "aloha" and _LIBERO_CAMERAS.intersection(recording.cameras):
+            recording.notes.append(
+                f"{path} has LIBERO's cameras without its attributes, so it is read as stored; if `coframe data "
+                "preview` shows it upside down, set the attribute macros_image_convention of /data to opengl"
+            )
+
+        def iterate_episode_values(key: str) -> Iterator[Values]:
+            datasets = (group.get(key, ()) for group in map(groups.get, names) if isinstance(group, h5py.Group))
+            return (_read_rows(dataset, range(len(dataset))) for dataset in datasets if len(dataset))
+
+        def select_vector(kind: VectorKind, keys: Sequence[str]) -> tuple[Columns, ColumnMasks]:
+            labels = {key: range(math.prod(first[key].shape[1:])) for key in keys}
+            return select_columns(recording, kind, options, labels, iterate_episode_values)
+
+        encoded_keys = {f"{image_key}/{camera}" for camera in cameras}
+        numeric_keys = [key for key in _list_numeric_keys(first) if key not in encoded_keys]
+        # A mask such as action_is_pad is not a candidate for the default action.
+        action_keys = [
+            key for key in numeric_keys if options.action or key in _ACTION_KEYS or first[key].dtype.kind in "fi"
+        ]
+        is_default_base = options.action is None and format_name == "aloha" and "base_action" in action_keys
+        if is_default_base and lacks_storage(first["base_action"]):  # A stationary robot's recorder only creates it.
+            action_keys.remove("base_action")
+            recording.notes.append("base_action was never written in some files, and is not part of their action")
+        recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, action_keys))
+        recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
+        frame_rate = conventions[0].frame_rate or options.fps
+        recording.reader = reader = _Reader(
+            path,
+            camera_keys,
+            action_masks,
+            state_masks,
+            frame_period_s=frame_rate and 1 / frame_rate,
+            action_offset=int(recording.format == "libero"),
+            is_bottom_up=tuple(item.is_bottom_up for item in conventions),
+            swaps_red_blue=options.swap_red_blue is not False,
+        )
+        is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
+        recording.uses_swap_red_blue = is_encoded
+        for name in names:
+            group_name = "/" if format_name == "aloha" else f"/data/{name}"
+            try:
+                with attribute_errors(f"{path}: {group_name}"):
+                    keys = [f"{group_name}/{key}" for key in reader.list_keys()]
+                    linked_paths, problem = list_linked_files(file, keys)
+                    recording.linked_paths |= linked_paths
+                    if problem:
+                        if linked_paths:  # HDF5 does not report why it cannot open a linked file.
+                            mark_read_uncacheable()
+                        raise LogError(f"{path}: episode {name}: {problem}")
+                    frame_count = reader.count_frames(group := file[group_name])
+                    if recording.linked_paths and (other := read_conventions(group)) != conventions:
+                        raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
+                location = _Location(group_name, tuple(sorted(linked_paths)))
+                recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
+            except LogError as error:
+                recording.unreadable.append(EpisodeProblem(name, str(error)))
+    return recording

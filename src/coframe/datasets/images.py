@@ -1,0 +1,32 @@
+"""Decoding of images to RGB frames."""
+
+import io
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image, ImageOps
+
+from coframe.datasets.reader import Frame
+
+
+def decode_image(data: bytes) -> Frame:
+    """Decode a JPEG, PNG or WebP image, upright by its EXIF orientation."""
+    with Image.open(io.BytesIO(data), formats=("JPEG", "PNG", "WEBP")) as image:
+        if image.mode.startswith("I"):  # Pillow would clip each value at 255.
+            raise ValueError("the image has one 16-bit channel, as a depth map does, expected 8-bit color or gray")
+        image.getexif()  # Pillow caches the tags.
+        image.info.pop("exif", None)  # Otherwise `exif_transpose` serializes them again, and fails on an invalid one.
+        return np.asarray(ImageOps.exif_transpose(image).convert("RGB"))
+
+
+def configure_decoder(decoder: Any) -> None:
+    """Set up a PyAV video decoder. HEVC can store a hash of each picture, which FFmpeg checks only on request."""
+    decoder.thread_count = 1
+    if decoder.name == "hevc":
+        decoder.options = {"err_detect": "crccheck+explode"}
+
+
+def convert_to_rgb(pixels: NDArray[np.uint8]) -> Frame:
+    """Convert [height, width, channel] gray, RGB or RGBA pixels."""
+    return np.repeat(pixels, 3, axis=-1) if pixels.shape[-1] == 1 else pixels[..., :3]

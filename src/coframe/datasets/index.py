@@ -1,0 +1,526 @@
+"""Index the recordings below a path, and reduce them to one set of named columns."""
+
+import importlib
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import chain, pairwise, tee
+from pathlib import Path
+from types import ModuleType
+
+import msgspec
+import numpy as np
+
+from coframe.datasets.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
+from coframe.datasets.disk_cache import DiskCache, load_or_read
+from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
+from coframe.datasets.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
+from coframe.datasets.logs import Logs, is_match
+from coframe.datasets.naming import (
+    VECTOR_KINDS,
+    find_counterparts,
+    format_names,
+    format_rename_advice,
+    has_expected_columns,
+    has_several_cameras,
+    is_equivalent_camera,
+    is_renamed_to,
+    list_camera_words,
+    normalize_name,
+    rename_camera,
+    rename_columns,
+    split_words,
+)
+from coframe.datasets.options import LogOptions
+from coframe.datasets.reader import ChoiceError, Columns, LogError, Recording
+from coframe.datasets.workers import Workers
+
+PoolNames = tuple[tuple[str, ...], tuple[str, ...]]  # Of the pool's action columns and state columns.
+
+_LISTED_EPISODE_COUNT = 20
+_FRAME_RATE_TOLERANCE = 1.1
+_MAX_AMBIGUOUS_SHARE = 1 / 3  # Of the logs' bytes.
+_BAG_FORMATS = ("mcap", "rosbag2_sqlite", "rosbag1")
+_EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
+
+
+def _import_reader(module_name: str, path: Path) -> ModuleType:
+    try:
+        return importlib.import_module(f"coframe.datasets.{module_name}")
+    except ModuleNotFoundError as error:
+        advice = "run pip install '.[logs]' in the Coframe checkout"
+        raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
+
+
+def _index_usable_camera(
+    index_files: Callable[..., Recording], paths: Sequence[Path], options: LogOptions, allow_any_camera: bool
+) -> Recording:
+    """If any camera is allowed and the first has no episode, as a slow debug topic does, use the next that has one."""
+    first = index_files(paths, options, allow_any_camera)
+    if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
+        return first
+    for camera in first.available_cameras:
+        name = rename_camera(camera, first.available_cameras, options)
+        if camera in first.cameras or "depth" in split_words(name):
+            continue
+        with suppress(LogError):
+            camera_options = msgspec.structs.replace(options, camera=name)
+            recording = index_files(paths, camera_options, False)
+            first.linked_paths |= recording.linked_paths
+            if recording.episodes:
+                causes = chain((problem.message for problem in first.unreadable + first.missing), first.dropped_frames)
+                recording.notes.append(
+                    f"the camera {first.cameras[0]} of {first.path} has no episode: {next(causes, 'it has no frame')}"
+                )
+                return replace(recording, linked_paths=first.linked_paths)
+    return first
+
+
+def _list_optional_columns(recording: Recording, used_columns: Sequence[Columns]) -> frozenset[tuple[str, int]]:
+    """Return those of the recording's `incomplete_columns` that are not among `used_columns`."""
+    return frozenset(recording.incomplete_columns).difference(
+        (kind, columns.names.index(name))
+        for kind, columns, used in zip(VECTOR_KINDS, (recording.actions, recording.states), used_columns, strict=True)
+        for name in filter(None, find_counterparts(used.names, columns.names))
+    )
+
+
+def _index_recording(
+    options: LogOptions,
+    allow_any_camera: bool,
+    cache: DiskCache | None,
+    used_columns: tuple[Columns, Columns] | None,
+    found: FoundRecording,
+) -> Recording | LogError:
+    def load_recording(**arguments: frozenset[tuple[str, int]]) -> Recording:
+        index_files = partial(_import_reader(found.module_name, found.paths[0]).index_recording, **arguments)
+        # The other options apply after indexing.
+        read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
+        is_any_camera = allow_any_camera and options.camera is None
+        recording: Recording = load_or_read(
+            cache,
+            found.paths[0],
+            found.iterate_files(),
+            partial(_index_usable_camera, index_files, found.paths, options, allow_any_camera),
+            read_options,
+            is_any_camera,
+            *map(sorted, arguments.values()),
+            list_linked_files=lambda result: sorted(result.linked_paths),
+        )
+        actions, states = (rename_columns(recording, kind, options.rename) for kind in VECTOR_KINDS)
+        return replace(recording, actions=actions, states=states)
+
+    try:
+        recording = load_recording()
+        if used_columns and (optional_columns := _list_optional_columns(recording, used_columns)):
+            recording = load_recording(optional_columns=optional_columns)
+    except LogError as error:
+        return error
+    except OSError as error:  # `Path.is_file` raises it in a directory without search permission.
+        return LogError(f"{found.paths[0]}: {error}")
+    keys = recording.available_cameras
+    available_cameras = [rename_camera(camera, keys, options) for camera in keys]
+    cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
+    return replace(recording, available_cameras=available_cameras, cameras=cameras)
+
+
+def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
+    """The files of a split bag are in one directory, and their names differ only in digits."""
+    if found is None or found.module_name != BAG_MODULE:
+        return None
+    name = found.paths[0].name.removesuffix(".zstd")  # A killed recorder leaves its last file uncompressed.
+    # An episode's number stays in the key, because a simulator can reset between two files without a pause.
+    words = pairwise(["", *split_words(name)])
+    return found.paths[0].parent, " ".join(word for before, word in words if word.isalpha() or before in _EPISODE_WORDS)
+
+
+def _mark_split_candidates(recordings: Iterator[FoundRecording]) -> Iterator[tuple[FoundRecording, bool]]:
+    previous_key = None
+    for found, following in pairwise(chain(recordings, [None])):
+        if found is not None:
+            key = _get_split_key(found)
+            yield found, key is not None and key in (previous_key, _get_split_key(following))
+            previous_key = key
+
+
+def _read_time_span(
+    cache: DiskCache | None, candidate: tuple[FoundRecording, bool]
+) -> tuple[FoundRecording, tuple[int, int] | None]:
+    found, can_be_split = candidate
+    if can_be_split:
+        read_time_span = partial(_import_reader("ros.bag", found.paths[0]).read_time_span, found.paths[0])
+        with suppress(LogError):  # Indexing the file reports it.
+            return found, load_or_read(cache, found.paths[0], found.iterate_files(), read_time_span, "time span")
+    return found, None
+
+
+def _join_split_bags(
+    recordings: Iterator[FoundRecording], gap_ns: int, workers: Workers, cache: DiskCache | None
+) -> Iterator[FoundRecording]:
+    """Join each file of a split bag to the previous one if it starts where that one ends."""
+    joined, previous_span = None, None
+    for found, span in workers.map_items(partial(_read_time_span, cache), _mark_split_candidates(recordings)):
+        if joined and span and previous_span and _get_split_key(found) == _get_split_key(joined):
+            # Messages of different topics are written slightly out of order. Two robots' bags overlap far more.
+            max_overlap = min(gap_ns, previous_span[1] - previous_span[0]) // 10
+            if -max_overlap <= span[0] - previous_span[1] <= gap_ns:
+                joined, previous_span = joined._replace(paths=joined.paths + found.paths), span
+                continue
+        if joined:
+            yield joined
+        joined, previous_span = found, span
+    if joined:
+        yield joined
+
+
+@dataclass
+class _Group:
+    """The episodes of recordings with equal formats, keys and columns."""
+
+    example: Recording  # Without its reader and its episodes.
+    recording_count: int = 0
+    episode_count: int = 0  # A bag counts once, because damage can split it into any number of episodes.
+    rows: bytearray = field(default_factory=bytearray)
+
+    def count_frames(self) -> int:
+        return int(np.frombuffer(self.rows, ROW_TYPE)["frame_count"].sum())
+
+    def describe_recordings(self) -> str:
+        return str(self.example.path) + (f" (and {self.recording_count - 1} more)" if self.recording_count > 1 else "")
+
+
+def _get_format_family(recording: Recording) -> str:
+    """The formats of one family give a camera or an action the same key."""
+    return "bag" if recording.format in _BAG_FORMATS else recording.format.partition("_v")[0]
+
+
+def _has_several_cameras(recording: Recording) -> bool:
+    return has_several_cameras(recording.available_cameras)
+
+
+def _have_equal_keys(first: Sequence[str], second: Sequence[str]) -> bool:
+    return [key.lstrip("/") for key in first] == [key.lstrip("/") for key in second]
+
+
+def _has_columns(actual: Columns, expected: Columns) -> bool:
+    """With another number of unnamed columns, a position does not identify a column."""
+    has_equal_positions = actual.positional_names == expected.positional_names
+    uses_positions = not expected.positional_names.isdisjoint(expected.names)
+    counterparts = set(find_counterparts(expected.names, actual.names)) - {None}
+    return len(counterparts) == len(expected.names) and (has_equal_positions or not uses_positions)
+
+
+def _describe_inputs(recording: Recording) -> str:
+    actions, states = recording.actions, recording.states
+    return (
+        f"camera {format_names(recording.cameras)} and action {format_names(actions.keys)} "
+        f"({format_names(actions.names)}) of width {len(actions.names)}"
+        + (f" and state ({format_names(states.names)})" if states.names else "")
+    )
+
+
+class _IndexBuilder:
+    def __init__(self, path: Path, options: LogOptions, used_columns: tuple[Columns, Columns] | None) -> None:
+        self._path, self._options, self._file = path, options, EpisodeFile()
+        self._used_columns = used_columns
+        self.findings = Findings()
+        self._named_problems: set[str] = set()  # The messages of unreadable episodes whose names are known.
+        self._groups: dict[object, _Group] = {}
+        self._cameras: dict[str, None] = {}
+        self._matched_patterns: set[str | int] = set()
+        self._first_names: list[str] = []
+        self._unselected_count = 0
+        self._uses_swap_red_blue = False
+        self._incomplete_names: set[tuple[str, str]] = set()
+
+    def _is_selected(self, recording: Recording, name: str) -> bool:
+        """A bag's name selects all of its episodes, which get the suffix :N when the bag gains a second one."""
+        names = {name, re.sub(r":\d+$", "", name)} if recording.format in _BAG_FORMATS else {name}
+        patterns = {pattern for pattern in self._options.episodes if any(is_match(key, str(pattern)) for key in names)}
+        self._matched_patterns |= patterns
+        return bool(patterns) or not self._options.episodes
+
+    def add_recording(self, recording: Recording) -> None:
+        findings = self.findings
+        findings.missing += [message for name, message in recording.missing if self._is_selected(recording, name)]
+        findings.unreadable += [
+            message for name, message in recording.unreadable if not name or self._is_selected(recording, name)
+        ]
+        self._named_problems.update(message for name, message in recording.unreadable if name)
+        self._uses_swap_red_blue |= recording.uses_swap_red_blue
+        self._incomplete_names.update(
+            (kind, getattr(recording, f"{kind}s").names[index]) for kind, index in recording.incomplete_columns
+        )
+        findings.notes |= dict.fromkeys(recording.notes)
+        findings.dropped_frames += recording.dropped_frames
+        self._cameras |= dict.fromkeys(recording.available_cameras)
+        listed_episodes = recording.episodes[: _LISTED_EPISODE_COUNT - len(self._first_names)]
+        self._first_names += [episode.name for episode in listed_episodes]
+        episodes = [episode for episode in recording.episodes if self._is_selected(recording, episode.name)]
+        self._unselected_count += len(recording.episodes) - len(episodes)
+        if episodes and recording.reader is not None:
+            key = (
+                recording.format,
+                recording.cameras,
+                _has_several_cameras(recording),
+                recording.actions.keys,
+                recording.actions.names,
+                recording.states.names,
+            )
+            group = self._groups.setdefault(key, _Group(replace(recording, reader=None, episodes=[])))
+            # The name stays the same if the logs move, or if the path changes from a recording to its directory.
+            name = (
+                self._path.absolute().name if recording.path == self._path else recording.path.relative_to(self._path)
+            )
+            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, str(name))
+            group.rows += self._file.append_episodes(source, episodes).tobytes()
+            group.recording_count += 1
+            group.episode_count += 1 if recording.format in _BAG_FORMATS else len(episodes)
+
+    def _can_be_same_camera(self, recording: Recording, reference: Recording) -> bool:
+        """Compare the default cameras of two formats. A key such as /camera/image_raw can name any camera."""
+        camera, expected = recording.cameras[0], reference.cameras[0]
+        if is_equivalent_camera(camera, expected):
+            return True
+        if _has_several_cameras(recording):
+            return False  # Its first camera is an arbitrary one.
+        if list_camera_words(expected):
+            return not list_camera_words(camera)
+        others = (group.example.cameras[0] for group in self._groups.values())
+        return all(is_equivalent_camera(camera, other) for other in others if list_camera_words(other))
+
+    def _has_other_camera(self, recording: Recording, reference: Recording) -> bool:
+        if _have_equal_keys(recording.cameras, reference.cameras):
+            return False
+        cameras = recording.cameras[0], reference.cameras[0]
+        if is_renamed_to(*cameras, self._options) or is_renamed_to(cameras[1], cameras[0], self._options):
+            return False
+        is_same_family = _get_format_family(recording) == _get_format_family(reference)
+        return is_same_family or not self._can_be_same_camera(recording, reference)
+
+    def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
+        """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
+        if recording.has_measured_action and not reference.has_measured_action:
+            return False
+        if self._options.camera is None and self._has_other_camera(recording, reference):
+            return False
+        has_other_action = self._options.action is None and not _have_equal_keys(
+            recording.actions.keys, reference.actions.keys
+        )
+        if has_other_action and _get_format_family(recording) == _get_format_family(reference):
+            return False
+        used_columns = self._used_columns or (reference.actions, reference.states)
+        return all(map(_has_columns, (recording.actions, recording.states), used_columns))
+
+    def _choose_reference(
+        self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys
+    ) -> Recording:
+        """Prefer commands, then the columns `pool_names`, then the inputs of the most `known_ids` and episodes."""
+
+        def get_inputs(recording: Recording) -> object:
+            return recording.cameras, *(
+                frozenset(map(normalize_name, item.names)) for item in (recording.actions, recording.states)
+            )
+
+        def get_action_counts(recording: Recording) -> Counter[object]:
+            return action_counts[get_inputs(recording), _get_format_family(recording), recording.has_measured_action]
+
+        def has_most_common_action(recording: Recording) -> bool:
+            """Without `action`, recordings of the reference's format family with other action keys are left out."""
+            counts = get_action_counts(recording)
+            return self._options.action is not None or counts[recording.actions.keys] == max(counts.values())
+
+        def get_rank(recording: Recording, are_commands_first: bool, counts: Counter[object]) -> tuple[int, ...]:
+            """Of several spellings of the same columns, prefer one that the scales' patterns match."""
+            inputs, vectors = get_inputs(recording), (recording.actions, recording.states)
+            return (
+                are_commands_first and not recording.has_measured_action,
+                pool_names is not None and all(map(has_expected_columns, vectors, pool_names)),
+                known_counts[inputs],
+                known_counts[inputs, recording.actions.keys] if self._options.action is None else 0,
+                counts[inputs],
+                self._describe_unmatched_scale(recording) is None,
+                has_most_common_action(recording),
+                not recording.has_measured_action,
+                frame_counts[inputs],
+            )
+
+        def find_most_common(are_commands_first: bool) -> Recording:
+            """Scales that match only the columns of most recordings show that those are the intended ones."""
+            by_episodes, by_recordings = (
+                max(examples, key=partial(get_rank, are_commands_first=are_commands_first, counts=counts))
+                for counts in (episode_counts, recording_counts)
+            )
+            return by_recordings if self._describe_unmatched_scale(by_episodes) else by_episodes
+
+        known_counts, recording_counts, episode_counts, frame_counts = (Counter[object]() for _ in range(4))
+        action_counts = defaultdict[object, Counter[object]](Counter)
+        for group in self._groups.values():
+            get_action_counts(group.example)[group.example.actions.keys] += group.episode_count
+            recording_counts[inputs := get_inputs(group.example)] += group.recording_count
+            episode_counts[inputs] += group.episode_count
+            known_count = int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())
+            known_counts.update({inputs: known_count, (inputs, group.example.actions.keys): known_count})
+            frame_counts[inputs] += group.count_frames()
+        examples = [group.example for group in self._groups.values()]
+        preferred, common = find_most_common(are_commands_first=True), find_most_common(are_commands_first=False)
+        # Scales that name only the joints show that the joint states are the intended action.
+        if not prefer_commands or (
+            self._describe_unmatched_scale(preferred) and not self._describe_unmatched_scale(common)
+        ):
+            return common
+        return preferred
+
+    def _check_selection(self) -> None:
+        path, findings = self._path, self.findings
+        unmatched = [str(pattern) for pattern in self._options.episodes if pattern not in self._matched_patterns]
+        file_problems = [message for message in findings.unreadable if message not in self._named_problems]
+        if unmatched and file_problems and self._groups:  # The unreadable files can hold those episodes.
+            findings.missing += [f"{path} has no readable episode {pattern}" for pattern in unmatched]
+        elif unmatched and self._first_names:
+            message = f"{path} has no episode {', '.join(unmatched)}; its first episodes are: "
+            causes = [f"; a file that may hold it is unreadable: {cause}" for cause in file_problems[:1]]
+            raise LogError("".join([message, ", ".join(self._first_names), *causes]))
+        if not self._groups:
+            for cause in chain(findings.unreadable, findings.missing, reversed(findings.notes)):
+                raise LogError(f"{path} has no readable episode: {cause}")
+            raise LogError(f"{path} has no logs, expected {EXPECTED_LOGS}")
+
+    def _describe_unmatched_scale(self, reference: Recording) -> str | None:
+        """An option that applies to no column is a typing error."""
+        options = self._options
+        for option, patterns, candidates in (
+            ("action_scale", options.action_scale, reference.actions.names),
+            ("state_scale", options.state_scale if options.state else (), reference.states.names),
+        ):
+            for pattern in patterns:
+                if not any(is_match(name, pattern) for name in candidates):
+                    return f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}"
+        return None
+
+    def build_logs(self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys) -> Logs:
+        self._check_selection()
+        reference = self._choose_reference(prefer_commands, pool_names, known_ids)
+        findings, rows, formats = self.findings, bytearray(), set()
+        if message := self._describe_unmatched_scale(reference):
+            raise LogError(message)
+        has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
+        has_column_choice = has_action_choice = False
+        for group in self._groups.values():
+            example, recordings = group.example, group.describe_recordings()
+            if not self._is_compatible(example, reference):
+                has_camera_choice |= example.cameras != reference.cameras
+                has_action_choice |= self._options.action is None and example.actions.keys != reference.actions.keys
+                has_column_choice |= not (
+                    _has_columns(example.actions, reference.actions) and _has_columns(example.states, reference.states)
+                )
+                actual, expected = _describe_inputs(example), _describe_inputs(reference)
+                if example.has_measured_action and not reference.has_measured_action:
+                    findings.dropped_frames["the bag has joint states, but no command"] += group.count_frames()
+                    findings.add_note(f"{recordings} has no message of {format_names(reference.actions.keys)}")
+                else:
+                    message = f"{recordings} has {actual}, expected {expected} as elsewhere"
+                    if self._options.camera is None and self._has_other_camera(example, reference):
+                        message += f"; {format_rename_advice(example.cameras[0], reference.cameras[0])}"
+                    findings.unreadable.append(message)
+                continue
+            rows += group.rows
+            formats.add(example.format)
+            if not all(map(is_equivalent_camera, example.cameras, reference.cameras)):
+                findings.add_note(
+                    f"the camera names differ: {recordings} has {format_names(example.cameras)}, "
+                    f"which is read as {format_names(reference.cameras)}"
+                )
+            if example.actions.names != reference.actions.names:
+                findings.add_note(
+                    f"the action names differ: {recordings} has ({format_names(example.actions.names)}), "
+                    f"which are read by name as ({format_names(reference.actions.names)})"
+                )
+        episodes = EpisodeTable(self._file, np.sort(np.frombuffer(rows, ROW_TYPE), order="offset"))
+        self._add_summary_notes(reference, episodes)
+        inputs = reference.available_cameras, reference.cameras, reference.actions, reference.states
+        return Logs(
+            self._path,
+            self._options,
+            ", ".join(sorted(formats)),
+            list(self._cameras),
+            *inputs,
+            episodes,
+            findings,
+            has_camera_choice,
+            has_column_choice,
+            incomplete_names=frozenset(self._incomplete_names),
+            has_action_choice=has_action_choice,
+        )
+
+    def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
+        rates = 1 / episodes.frame_periods_s[~np.isnan(episodes.frame_periods_s)]
+        if len(rates) and rates.max() > _FRAME_RATE_TOLERANCE * rates.min():
+            listed_rates = format_names(dict.fromkeys(f"{rate:.3g}" for rate in np.unique(rates.round(1))))
+            self.findings.add_note(f"the frame rates differ: fps ({listed_rates}); model steps are cut by time")
+        if reference.has_measured_action:
+            has_commands = not all(group.example.has_measured_action for group in self._groups.values())
+            subject = "most recordings" if has_commands else "the logs"
+            self.findings.add_note(
+                f"{subject} have no command topic, so the action is the measured {reference.actions.keys[0]}"
+            )
+        if self._options.swap_red_blue is not None and not self._uses_swap_red_blue:
+            self.findings.add_note("`swap_red_blue` has no effect, because each camera's format has a channel order")
+        if self._unselected_count:
+            self.findings.add_note(f"`episodes` leaves out {self._unselected_count:,} episodes")
+
+
+def _compute_total_size(recordings: Iterable[FoundRecording]) -> int:
+    total_size = 0
+    for path in chain.from_iterable(found.iterate_files() for found in recordings):
+        with suppress(OSError):
+            total_size += path.stat().st_size
+    return total_size
+
+
+def open_logs(
+    path: Path,
+    options: LogOptions | None = None,
+    *,
+    allow_any_camera: bool = False,
+    workers: Workers | None = None,
+    index_cache: DiskCache | None = None,
+    used_columns: tuple[Columns, Columns] | None = None,
+    prefer_commands: bool = True,
+    pool_names: PoolNames | None = None,
+    known_ids: EpisodeKeys = NO_KEYS,
+) -> Logs:
+    """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
+
+    Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
+    With `index_cache`, unchanged recordings are not read, and `workers` are not used.
+    With `used_columns`, a recording needs only those action and state columns, and not all that most recordings have.
+    Without `prefer_commands`, the default action is that of most recordings, also if it is a joint state.
+    With `pool_names`, recordings that have those columns take precedence over more common ones.
+    After that, the inputs of the episodes in `known_ids` do.
+    """
+    options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
+    if not path.exists():
+        raise LogError(f"{path} does not exist")
+    builder = _IndexBuilder(path, options, used_columns)
+    found = find_recordings(path, builder.findings, set(), index_cache)
+    found, listed = tee(_join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache))
+    results = workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache, used_columns), found)
+    choice_errors, recording_count = {}, 0
+    for result, found_recording in zip(results, listed, strict=True):
+        if isinstance(result, LogError):
+            builder.findings.unreadable.append(str(result))
+            if isinstance(result, ChoiceError):
+                choice_errors[found_recording] = result
+        else:
+            builder.add_recording(result)
+            recording_count += bool(result.episodes)
+    # A few ambiguous recordings do not cost the others. Their episodes are unknown, so file sizes are compared too.
+    if choice_errors and len(choice_errors) >= recording_count:
+        total_size = _compute_total_size(find_recordings(path, Findings(), set(), index_cache))
+        if not recording_count or _compute_total_size(choice_errors) >= _MAX_AMBIGUOUS_SHARE * total_size:
+            raise next(iter(choice_errors.values()))
+    return replace(builder.build_logs(prefer_commands, pool_names, known_ids), index_cache=index_cache)

@@ -1,0 +1,253 @@
+"""Reads the rows and the video frames of a LeRobot episode."""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import chain, islice
+from pathlib import Path
+from typing import NamedTuple
+
+import av
+import numpy as np
+import pyarrow
+import pyarrow.parquet as parquet
+
+from coframe.datasets.disk_cache import describe_files
+from coframe.datasets.images import configure_decoder, decode_image
+from coframe.datasets.reader import Frame, FrameHandler, LogError, Values, Vectors, attribute_errors
+from coframe.datasets.tabular import ColumnMasks, join_columns
+
+_CACHED_FOOTER_COUNT = 4
+_IMAGES_PER_BATCH = 16
+_ROWS_PER_BATCH = 8192
+_READ_BUFFER_SIZE = 1 << 20
+_NO_PROTOCOLS = {"protocol_whitelist": "none"}  # FFmpeg would follow a playlist under any file name.
+_INITIAL_SEEK_DISTANCE_S = 0.1
+
+
+class VideoLocation(NamedTuple):
+    path: str
+    start_s: float
+    stop_s: float | None = None
+    frame_ticks: Sequence[int] = ()  # The presentation time of each row's frame, once the episode is aligned.
+    tick_s: float = 0.0
+
+
+class Location(NamedTuple):
+    """Paths are relative to the data set."""
+
+    episode_index: int
+    frame_count: int
+    data_path: str
+    videos: tuple[VideoLocation | None, ...]  # For each camera; None if the parquet file holds its images.
+
+
+class Footer(NamedTuple):
+    metadata: parquet.FileMetaData
+    episode_ranges: Values  # Each row group's lowest and highest episode, or +-infinity without statistics.
+
+    def find_row_groups(self, episode_index: int) -> list[int]:
+        lowest, highest = self.episode_ranges.T
+        return [int(index) for index in np.flatnonzero((lowest <= episode_index) & (episode_index <= highest))]
+
+
+@lru_cache(_CACHED_FOOTER_COUNT)
+def _parse_footer(path: Path, *_version: int) -> Footer:
+    metadata = parquet.read_metadata(path)
+    column_index = [column.path for column in metadata.schema].index("episode_index")
+    episode_ranges = np.tile([-np.inf, np.inf], (metadata.num_row_groups, 1))
+    for index in range(metadata.num_row_groups):
+        statistics = metadata.row_group(index).column(column_index).statistics
+        if statistics is not None and statistics.has_min_max:
+            episode_ranges[index] = statistics.min, statistics.max
+    return Footer(metadata, episode_ranges)
+
+
+def read_footer(path: Path) -> Footer:
+    with attribute_errors(path):
+        status = path.stat()
+        return _parse_footer(path, status.st_mtime_ns, status.st_size)
+
+
+def _convert_column(table: pyarrow.Table, key: str) -> Values:
+    """Return a column of numbers or nested lists as [row, value]. A null number becomes NaN."""
+    array = table[key].combine_chunks()
+    array = array.storage if isinstance(array, pyarrow.ExtensionArray) else array
+    while pyarrow.types.is_nested(array.type):
+        if len(lengths := array.value_lengths().unique()) > 1:
+            raise ValueError(f"the rows of {key} have the lengths {lengths.to_pylist()}, expected one length")
+        array = array.flatten()
+    return np.asarray(array.to_numpy(zero_copy_only=False), np.float64).reshape(len(table), -1)
+
+
+class EpisodeRows(NamedTuple):
+    row_indices: list[int]  # Each frame's row within the episode's row groups.
+    columns: dict[str, Values]  # [frame, value]
+
+    def get_times(self, fps: float) -> Values:
+        timestamps = self.columns.get("timestamp")
+        return np.arange(len(self.row_indices)) / fps if timestamps is None else timestamps[:, 0]
+
+
+def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
+    """Read the columns `keys`, and the timestamps if they exist. Without frame_index, frames are in row order."""
+    path = root / location.data_path
+    footer = read_footer(path)
+    with (
+        attribute_errors(path),
+        parquet.ParquetFile(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE, pre_buffer=False) as file,
+    ):
+        # pyarrow ignores the names of absent columns.
+        names = list({"episode_index", "frame_index", "timestamp", *keys})
+        row_groups, batches, row_indices, first_row = footer.find_row_groups(location.episode_index), [], [], 0
+        for batch in file.iter_batches(_ROWS_PER_BATCH, row_groups, names, False) if row_groups else ():
+            selected = np.flatnonzero(batch["episode_index"].to_numpy(zero_copy_only=False) == location.episode_index)
+            batches.append(batch.take(selected))  # A row group can hold all episodes of the file.
+            row_indices += (first_row + selected).tolist()
+            first_row += len(batch)
+        rows = np.arange(len(row_indices))
+        if len(rows) != location.frame_count:
+            raise LogError(
+                f"{path}: episode {location.episode_index} has {len(rows)} rows, "
+                f"expected {location.frame_count} as in the metadata"
+            )
+        table = pyarrow.Table.from_batches(batches)
+        if "frame_index" in table.column_names:
+            frame_indices = _convert_column(table, "frame_index")[rows, 0]
+            if 1 < (distinct_count := len(np.unique(frame_indices))) < len(rows):
+                raise LogError(
+                    f"{path}: episode {location.episode_index} has {distinct_count} distinct values of frame_index, "
+                    f"expected {len(rows)}"
+                )
+            rows = rows[np.argsort(frame_indices, kind="stable")]
+        keys = [*keys, "timestamp"] if "timestamp" in table.column_names else keys
+        return EpisodeRows([row_indices[row] for row in rows], {key: _convert_column(table, key)[rows] for key in keys})
+
+
+def lacks_presentation_times(container: av.container.InputContainer) -> bool:
+    """AVI stores decoding times only, from which FFmpeg cannot derive the order of H.264 or HEVC B-frames."""
+    decoder = container.streams.video[0].codec_context
+    return container.format.name == "avi" and decoder.name in ("h264", "hevc") and decoder.has_b_frames
+
+
+def _decode_from_start(container: av.container.InputContainer) -> Iterator[av.VideoFrame]:
+    """Give the nth frame the time of the nth packet. The decoder returns frames in presentation order."""
+    container.seek(0, stream=container.streams.video[0])
+    ticks: deque[int | None] = deque()
+    for packet in container.demux(video=0):
+        if packet.size:
+            ticks.append(packet.dts if packet.pts is None else packet.pts)
+        for frame in container.streams.video[0].decode(packet):
+            frame.pts = ticks.popleft()
+            yield frame
+
+
+def _seek_frames(container: av.container.InputContainer, time_s: float) -> Iterator[av.VideoFrame]:
+    """Return the frames from a keyframe at or before `time_s`, if there is one.
+
+    A seek goes by decoding order. In an open GOP, as x265 writes by default, it can therefore reach a keyframe that is
+    shown after the requested frame, and the decoder discards the frames that precede that keyframe.
+    """
+    if lacks_presentation_times(container):
+        return _decode_from_start(container)
+    stream, distance_s = container.streams.video[0], 0.0
+    while True:
+        container.seek(max(0, int((time_s - distance_s) / (stream.time_base or 1))), stream=stream)
+        frames = container.decode(stream)
+        first_frames = list(islice(frames, 1))
+        if distance_s >= time_s or (first_frames and (first_frames[0].time or 0) <= time_s):
+            return chain(first_frames, frames)
+        distance_s = max(_INITIAL_SEEK_DISTANCE_S, 2 * distance_s)
+
+
+@contextmanager
+def open_video(path: Path) -> Iterator[av.container.InputContainer]:
+    with (
+        attribute_errors(path),
+        path.open("rb") as file,
+        av.open(file, "r", container_options=_NO_PROTOCOLS) as container,
+    ):
+        yield container
+
+
+def _convert_frame(frame: av.VideoFrame) -> Frame:
+    """Return the pixels as a player shows them: rotated and mirrored by the display matrix."""
+    pixels = np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
+    if (side_data := frame.side_data.get("DISPLAYMATRIX")) is None:
+        return pixels
+    (x_to_x, x_to_y), (y_to_x, y_to_y) = np.frombuffer(bytes(side_data), np.int32).reshape(3, 3)[:2, :2].tolist()
+    if abs(x_to_y) > abs(x_to_x):
+        pixels, x_to_x, y_to_y = pixels.transpose(1, 0, 2), y_to_x, x_to_y
+    return pixels[:: -1 if y_to_y < 0 else 1, :: -1 if x_to_x < 0 else 1]
+
+
+def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
+    """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
+    with open_video(path) as container:
+        configure_decoder(container.streams.video[0].codec_context)
+        for times in time_ranges:
+            index = 0
+            for frame in _seek_frames(container, times[0] + tolerance_s):
+                if frame.is_corrupt:  # The decoder has concealed an error, which later frames inherit without the flag.
+                    raise LogError(f"{path}: the video is damaged at {frame.time:.3f} s")
+                while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
+                    on_frame(_convert_frame(frame))
+                    index += 1
+                if index == len(times) or frame.time > times[index]:
+                    break
+            if index < len(times):
+                raise LogError(f"{path}: the video has no frame at {times[index]:.3f} s")
+
+
+def _iterate_images(path: Path, episode_index: int, key: str, rows: Sequence[int]) -> Iterator[bytes]:
+    """Yield the encoded images at `rows` of the episode's row groups, which can be too large to load at once."""
+    footer, remaining_rows, selected_rows = read_footer(path), list(reversed(rows)), set(rows)
+    images, first_row = {}, 0
+    with parquet.ParquetFile(path, metadata=footer.metadata) as file:
+        for batch in file.iter_batches(_IMAGES_PER_BATCH, footer.find_row_groups(episode_index), [key], False):
+            for row in selected_rows.intersection(range(first_row, first_row + len(batch))):
+                images[row] = batch[key][row - first_row]["bytes"].as_py()
+            first_row += len(batch)
+            while remaining_rows and remaining_rows[-1] in images:
+                yield images.pop(remaining_rows.pop())
+            if not remaining_rows:
+                return
+
+
+@dataclass(frozen=True)
+class LeRobotReader:
+    root: Path
+    fps: float
+    cameras: tuple[str, ...]
+    action_masks: ColumnMasks
+    state_masks: ColumnMasks
+
+    def read_vectors(self, location: Location, frames: range) -> Vectors:
+        rows = read_rows(self.root, location, [*self.action_masks, *self.state_masks])
+        with attribute_errors(self.root / location.data_path):
+            actions, states = (
+                join_columns(masks, len(frames), lambda key: rows.columns[key][frames.start : frames.stop])
+                for masks in (self.action_masks, self.state_masks)
+            )
+        return Vectors(rows.get_times(self.fps)[frames.start : frames.stop], actions, states)
+
+    def describe_version(self, location: Location) -> object:
+        paths = [location.data_path, *(video.path for video in location.videos if video)]
+        return describe_files(self.root / path for path in paths), location, self.fps
+
+    def read_images(
+        self, location: Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler
+    ) -> None:
+        rows = read_rows(self.root, location, [])
+        if (video := location.videos[camera_index]) is not None:
+            times = np.array(video.frame_ticks) * video.tick_s
+            time_ranges = [times[frames.start : frames.stop] for frames in ranges]
+            _decode_video(self.root / video.path, time_ranges, video.tick_s / 2, on_frame)
+            return
+        path = self.root / location.data_path
+        row_indices = [rows.row_indices[index] for frames in ranges for index in frames]
+        with attribute_errors(path):
+            for data in _iterate_images(path, location.episode_index, self.cameras[camera_index], row_indices):
+                on_frame(decode_image(data))

@@ -1,0 +1,140 @@
+"""MCAP files: indexed or not, chunked or not, complete or cut short."""
+
+import io
+import os
+import struct
+import weakref
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+from mcap import records
+from mcap.data_stream import ReadDataStream
+from mcap.opcode import Opcode
+from mcap.reader import SeekingReader
+from mcap.stream_reader import get_chunk_data_stream
+from mcap.summary import Summary
+
+from coframe.datasets.ros.container import BlockBuilder, Channel, ContainerIndex
+
+_MAGIC = b"\x89MCAP0\r\n"
+_RECORD_PREFIX = struct.Struct("<BQ")  # Opcode and length.
+_MESSAGE_PREFIX = struct.Struct("<H4xQ8x")  # Channel and log time.
+_MESSAGE_INDEX_PREFIX = struct.Struct("<HI")  # Channel, and the size of the pairs of log time and offset.
+
+
+def _split_records(data: bytes) -> Iterator[tuple[int, memoryview]]:
+    view, offset = memoryview(data), 0
+    while offset < len(view):
+        opcode, length = _RECORD_PREFIX.unpack_from(view, offset)
+        offset += _RECORD_PREFIX.size + length
+        if offset > len(view):
+            raise ValueError(f"a record ends at byte {offset} of a block of {len(view)} bytes")
+        yield opcode, view[offset - length : offset]
+
+
+def _open_stream(content: memoryview) -> ReadDataStream:
+    return ReadDataStream(io.BytesIO(content))
+
+
+def _expand_chunks(data: bytes) -> Iterator[tuple[int, memoryview]]:
+    for opcode, content in _split_records(data):
+        if opcode == Opcode.CHUNK:
+            stream, size = get_chunk_data_stream(records.Chunk.read(_open_stream(content)), validate_crc=True)
+            yield from _split_records(stream.read(size))
+        else:
+            yield opcode, content
+
+
+class McapContainer:
+    """A block is a range of bytes that holds whole records."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("rb")
+        weakref.finalize(self, self._file.close)
+        self._size = path.stat().st_size
+        if (magic := self._read_bytes(0, len(_MAGIC))) != _MAGIC:
+            raise ValueError(f"the file starts with {magic!r}, expected {_MAGIC!r}")
+
+    def _read_bytes(self, start: int, stop: int) -> bytes:
+        return os.pread(self._file.fileno(), max(0, min(stop, self._size) - start), start)
+
+    def read_block(self, start: int, stop: int, channel_ids: Sequence[int]) -> Iterator[tuple[int, int, bytes]]:
+        for opcode, content in _expand_chunks(self._read_bytes(start, stop)):
+            if opcode == Opcode.MESSAGE:
+                channel_id, time = _MESSAGE_PREFIX.unpack_from(content)
+                if channel_id in channel_ids:
+                    yield channel_id, time, bytes(content[_MESSAGE_PREFIX.size :])
+
+    def build_index(self) -> ContainerIndex:
+        index, summary = ContainerIndex(), None
+        if self._size > len(_MAGIC) and self._read_bytes(self._size - len(_MAGIC), self._size) == _MAGIC:
+            self._file.seek(0)
+            summary = SeekingReader(self._file).get_summary()
+        if summary is None or not self._read_message_indexes(summary, index):
+            index = ContainerIndex()
+            summary = self._scan_records(index)
+        for channel in summary.channels.values():
+            schema = summary.schemas.get(channel.schema_id) or records.Schema(id=0, data=b"", encoding="", name="")
+            index.channels[channel.id] = Channel(
+                channel.topic, schema.name, channel.message_encoding, schema.encoding, schema.data
+            )
+        return index
+
+    def _read_message_indexes(self, summary: Summary, index: ContainerIndex) -> bool:
+        """Fill `index` without decompressing a chunk. Return whether the file's indexes cover all of its messages."""
+        for chunk in sorted(summary.chunk_indexes, key=lambda chunk: chunk.chunk_start_offset):
+            if not chunk.message_index_offsets:
+                return False
+            stop, times = chunk.chunk_start_offset + chunk.chunk_length, {}
+            for _, content in _split_records(self._read_bytes(stop, stop + chunk.message_index_length)):
+                channel_id, size = _MESSAGE_INDEX_PREFIX.unpack_from(content)
+                entries = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size).reshape(-1, 2)
+                times[channel_id] = entries[np.argsort(entries[:, 1]), 0].tolist()
+            index.add_block(chunk.chunk_start_offset, stop, chunk.uncompressed_size, times)
+        message_count = sum(map(len, index.times.values()))
+        is_complete = summary.statistics is None or summary.statistics.message_count == message_count
+        return message_count > 0 and is_complete and index.times.keys() <= summary.channels.keys()
+
+    def _scan_records(self, index: ContainerIndex) -> Summary:
+        """Fill `index` from the data section, up to the first record that is incomplete or corrupt."""
+        summary, builder, start = Summary(), BlockBuilder(index), len(_MAGIC)
+        try:
+            while True:
+                opcode, length = _RECORD_PREFIX.unpack(self._read_bytes(start, start + _RECORD_PREFIX.size))
+                stop = start + _RECORD_PREFIX.size + length
+                if opcode in (Opcode.DATA_END, Opcode.FOOTER):
+                    break
+                if opcode == 0 or stop > self._size:  # After a power loss, a file can end in zeros.
+                    raise EOFError
+                times, size = self._scan_record(start, stop, summary)
+                if opcode == Opcode.MESSAGE:
+                    [(channel_id, [time])] = times.items()
+                    builder.add_message(channel_id, time, start, stop, size)
+                elif opcode == Opcode.CHUNK:
+                    builder.end_block()
+                    index.add_block(start, stop, size, times)
+                start = stop
+        except OSError:
+            raise
+        except Exception:  # The decompressors and the record parsers raise many types.
+            index.truncation = f"it has no intact record at byte {start:,} of {self._size:,}"
+        builder.end_block()
+        return summary
+
+    def _scan_record(self, start: int, stop: int, summary: Summary) -> tuple[dict[int, list[int]], int]:
+        """Add the record's schemas and channels to `summary`. Return its log times by channel, and its size."""
+        times, size = defaultdict(list), 0
+        for opcode, content in _expand_chunks(self._read_bytes(start, stop)):
+            size += len(content)
+            if opcode == Opcode.MESSAGE:
+                channel_id, time = _MESSAGE_PREFIX.unpack_from(content)
+                times[channel_id].append(time)
+            elif opcode == Opcode.SCHEMA:
+                schema = records.Schema.read(_open_stream(content))
+                summary.schemas[schema.id] = schema
+            elif opcode == Opcode.CHANNEL:
+                channel = records.Channel.read(_open_stream(content))
+                summary.channels[channel.id] = channel
+        return times, size

@@ -1,0 +1,1 @@
+"""What a node reports about itself, its links and the pool's fault tolerance."""
