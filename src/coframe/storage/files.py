@@ -1,9 +1,12 @@
 """Durable file operations."""
 
+import fcntl
 import os
 import secrets
-from collections.abc import Callable, Collection, Mapping
+import time
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,6 +16,7 @@ from coframe.protocol.errors import IntegrityError, RefusalError
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 FSYNC_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
+LOCK_POLL_INTERVAL_S = 0.01
 
 T = TypeVar("T")
 
@@ -73,6 +77,29 @@ def fsync_files(paths: Collection[Path]) -> None:
     with ThreadPoolExecutor(FSYNC_THREAD_COUNT) as executor:
         list(executor.map(_fsync_path, paths))
         list(executor.map(fsync_directory, {path.parent for path in paths}))
+
+
+@contextmanager
+def lock_file(path: Path, timeout_s: float | None = None, is_shared: bool = False) -> Iterator[None]:
+    """Hold an ``flock`` of the directory or file ``path``, and create the file if it is missing.
+
+    Raises ``TimeoutError`` if another holder keeps the lock for ``timeout_s``. None waits indefinitely.
+    """
+    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
+    operation = (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if timeout_s is None else fcntl.LOCK_NB)
+    deadline = time.monotonic() + (timeout_s or 0)
+    try:
+        while True:
+            try:
+                fcntl.flock(descriptor, operation)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"another process holds the lock of {path}") from None
+                time.sleep(LOCK_POLL_INTERVAL_S)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def read_message_file(path: Path, message_type: type[T], decode: Callable[[Bytes, type[T]], T] = decode_message) -> T:
