@@ -1,0 +1,112 @@
+"""The quorum rules of the pool log: Flexible Paxos with the sites as acceptors.
+
+A *witness* is a site that stores the log. An entry is *final* once W witnesses have stored it. A recovery resumes
+once R witnesses have promised its epoch. W + R exceeds the witness count, so a recovery sees every final entry.
+A witness set names sites, so it stays in the log's private part. See journal/witness-quorums.md.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import pairwise
+
+from coframe.protocol.encoding import Count, Message
+from coframe.protocol.members import MemberName
+
+
+class WitnessSet(Message, frozen=True):
+    """The default, without names, stands for the administrator: a pool has it at first and after a discontinuity."""
+
+    names: tuple[MemberName, ...] = ()  # Sorted.
+    write_quorum: Count = 0  # W
+    read_quorum: Count = 0  # R
+
+    @property
+    def slack(self) -> int:
+        """How many witnesses may lie or lose their log without the loss of a final entry."""
+        return self.write_quorum + self.read_quorum - len(self.names) - 1
+
+
+class WitnessChange(Message, frozen=True):
+    """The entry at ``index`` appointed ``witnesses`` for the entries after it. The previous set stores that entry."""
+
+    index: Count
+    witnesses: WitnessSet
+
+
+class MissingPromises(Message, frozen=True):
+    """What a recovery still waits for."""
+
+    site_count: Count  # At least this many of ``site_names`` must answer.
+    site_names: tuple[MemberName, ...]
+    needs_administrator: bool
+
+
+def choose_witnesses(site_names: Iterable[str], quorum: int) -> WitnessSet:
+    """Return the witness set of a roster whose rounds need ``quorum`` deltas.
+
+    W is at most ``quorum``, so the sites of a published round can make it final. It is below the site count, so a
+    site that is gone can be removed. Neither W nor R exceeds two thirds of the sites unless W + R requires it.
+    """
+    names = tuple(sorted(site_names))
+    if not names:
+        return WitnessSet()
+    two_thirds = -(-2 * len(names) // 3)
+    write_quorum = min(quorum, two_thirds, max(1, len(names) - 1))
+    return WitnessSet(names, write_quorum, max(len(names) - write_quorum + 1, two_thirds))
+
+
+def propose_witnesses(
+    changes: Sequence[WitnessChange], site_names: Collection[str], quorum: int, online_names: Collection[str]
+) -> WitnessSet | None:
+    """Return the witness set to appoint now, if any. ``changes`` is a result of ``drop_superseded_changes``.
+
+    Only a set can appoint its successor, so one that never runs would block the pool. A set is therefore appointed
+    only while W of its sites are among ``online_names``, and the first one only once a round can open.
+    """
+    current, proposed = changes[-1].witnesses, choose_witnesses(site_names, quorum)
+    if len(changes) > 1 or proposed == current or (not current.names and len(site_names) < quorum):
+        return None
+    return proposed if len(set(proposed.names).intersection(online_names)) >= proposed.write_quorum else None
+
+
+def drop_superseded_changes(changes: Sequence[WitnessChange], final_index: int) -> tuple[WitnessChange, ...]:
+    """Return the changes whose witnesses still count: the newest final one, and those after it."""
+    superseded_count = sum(successor.index <= final_index for _, successor in pairwise(changes))
+    return tuple(changes[superseded_count:])
+
+
+def compute_final_index(changes: Sequence[WitnessChange], final_index: int, stored_indices: Mapping[str, int]) -> int:
+    """Return the newest final index, given that ``final_index`` is final.
+
+    ``stored_indices`` has the results of ``pool_log.get_acknowledged_index`` by site name. The administrator's
+    entries become final together with the entry that appoints the sites, once W of those have stored it.
+    """
+    changes = drop_superseded_changes(changes, final_index)
+    for change, successor in zip(changes, [*changes[1:], None], strict=True):
+        if not (witnesses := change.witnesses).names:
+            continue
+        indices = sorted((stored_indices.get(name, 0) for name in witnesses.names), reverse=True)
+        if (stored_index := indices[witnesses.write_quorum - 1]) < change.index:
+            break
+        if successor is None or stored_index < successor.index:
+            return max(final_index, stored_index)
+        final_index = max(final_index, successor.index)
+    return final_index
+
+
+def find_missing_promises(
+    changes: Sequence[WitnessChange], final_index: int, promised_names: Collection[str], has_administrator: bool
+) -> MissingPromises | None:
+    """Return None if a recovery may resume from the log that has ``changes`` and is final up to ``final_index``.
+
+    No log of ``promised_names``, nor of the administrator who has promised, may be later than that log.
+    """
+    site_count, site_names, needs_administrator = 0, set[str](), False
+    for change in drop_superseded_changes(changes, final_index):
+        witnesses = change.witnesses
+        absent_names = set(witnesses.names).difference(promised_names)
+        needs_administrator |= not witnesses.names and not has_administrator
+        if (missing_count := witnesses.read_quorum - len(witnesses.names) + len(absent_names)) > 0:
+            site_count, site_names = max(site_count, missing_count), site_names | absent_names
+    if not site_count and not needs_administrator:
+        return None
+    return MissingPromises(site_count, tuple(sorted(site_names)), needs_administrator)
