@@ -35,7 +35,7 @@ class RecordVersionError(CoframeError):
 
 
 class _Envelope(Message, frozen=True):
-    payload: msgspec.Raw
+    content: msgspec.Raw  # The payload.
     record_checksum: str
     record_version: int
 
@@ -58,7 +58,7 @@ def decode_record(
         if decode_legacy is not None and not any(key in data for key in _ENVELOPE_KEYS):
             return decode_legacy(data)
         envelope = msgspec.json.decode(data, type=_Envelope)
-        content = bytes(envelope.payload)
+        content = bytes(envelope.content)
         if envelope.record_checksum != _compute_checksum(content, envelope.record_version):
             raise ValueError("its payload does not match its checksum")
         if envelope.record_version != version:
