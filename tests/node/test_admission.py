@@ -5,11 +5,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from coframe.cli.pool.members import change_members
 from coframe.node.api.admission import Admission
 from coframe.node.state.ledger import Slot
+from coframe.protocol.api import KeyRotation
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
+from coframe.protocol.members import Member
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, derive_challenge_seed, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs.upload_scheduler import MIN_PERMIT_BYTES, PAYLOAD_CAPACITY_BYTES, Permit, Priority
@@ -229,6 +232,28 @@ async def test_late_and_silent_sites_get_their_own_reasons(tmp_path, node_count)
         with expect_refusal(Reason.LATE, "round 1 closed .* s after round 1 opened.*deadline was 6 s"):
             await late.submit_payload(late_commitment, PAYLOAD)
         assert (await late.get_outcome(1)).submission is None
+
+
+@pytest.mark.slow
+async def test_only_an_administrators_key_change_excuses_an_unanswered_audit(tmp_path):
+    async with start_api_pool(tmp_path, challenge_timeout_ms=5000) as pool:
+        sites = revoked, reissued, rotating = await pool.enroll_members("revoked", "reissued", "rotating")
+        record = await pool.open_round()
+        for site in sites:
+            await site.submit_payload(build_commitment(site, record, PAYLOAD), PAYLOAD)
+        await change_members(pool.administrator, "POST", "/v1/admin/revocations", [revoked.credentials.name])
+        await pool.enroll_members(reissued.credentials.name)
+        key = SigningKey.generate()
+        rotation = key.sign_message(KeyRotation(record.pool, "rotating", key.public_key))
+        await rotating.request("POST", "/v1/member/key", Member, rotation)
+        outcome = await pool.wait_for_outcome(pool.administrator, 1)
+        report = await pool.administrator.download_message(outcome.result.message.report, RoundReport)
+        assert {item.participant: item.verdict.refusal.reason for item in report.submissions} == {
+            "revoked": Reason.KEY_WITHDRAWN,
+            "reissued": Reason.KEY_WITHDRAWN,
+            "rotating": Reason.AUDIT_TIMEOUT,
+        }
+        assert list(report.standings) == ["rotating"]
 
 
 async def test_second_abandoned_audit_suspends_the_site(tmp_path):

@@ -111,7 +111,7 @@ async def test_a_verdict_is_written_once(store):
 async def open_round(ledger, record):
     previous = await ledger.get_state()
     opened = RoundState("open", previous.head, record, result=previous.result)
-    assert await ledger.open_round(previous, opened, await ledger.get_settings())
+    assert await ledger.open_round(previous, opened, await ledger.get_settings(), await ledger.get_membership_version())
     return opened
 
 

@@ -13,14 +13,15 @@ from yarl import URL
 from coframe.cli.pool.enroll import put_enrollments
 from coframe.node.state import membership as membership_module
 from coframe.node.state.completed_requests import apply_once
-from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
+from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger, RoundState
 from coframe.node.state.membership import Membership, build_caller_condition
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, hash_replaced_members
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.metadata.write_conditions import require_for_writes
 from tests.node.api_pool import expect_refusal
-from tests.release.vectors import ADMINISTRATOR, GENESIS
+from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 SECOND = Member("second", Role.ADMINISTRATOR, "2" * 64)
 SITE = Member("site", public_key="3" * 64)
@@ -63,6 +64,43 @@ def membership(store):
 
 async def get_members(store):
     return {member.name: member for member in await Ledger(store).list_members()}
+
+
+async def open_round(store):
+    ledger = Ledger(store)
+    previous, version = await ledger.get_state(), await ledger.get_membership_version()
+    opened = RoundState("open", previous.head, replace(RECORD_2, round_number=1))
+    return await ledger.open_round(previous, opened, await ledger.get_settings(), version)
+
+
+MEMBER_CHANGES = {
+    "revocation": lambda membership: membership.revoke_members([SITE.name]),
+    "reissue": lambda membership: membership.put_members([Member(SITE.name, invitation_hash="a" * 64)]),
+    "enrollment": lambda membership: membership.put_members([Member("new", public_key="4" * 64)]),
+    "rotation": lambda membership: membership.rotate_key(SITE, "4" * 64),
+}
+
+
+@pytest.mark.parametrize("change", MEMBER_CHANGES)
+async def test_each_member_change_except_a_rotation_fails_an_opening_in_progress(store, membership, change):
+    store.before_commit = partial(MEMBER_CHANGES[change], membership)
+    assert await open_round(store) == (change == "rotation")
+
+
+async def test_join_fails_an_opening_in_progress(store, membership):
+    await membership.put_members([Member("new", invitation_hash=hash_bytes(bytes(32)))])
+    watch = asyncio.create_task(membership.run())
+    store.before_commit = partial(membership.redeem_invitation, bytes(32).hex(), "4" * 64)
+    assert not await open_round(store)
+    watch.cancel()
+
+
+@pytest.mark.parametrize("change", MEMBER_CHANGES)
+async def test_key_is_withdrawn_in_the_round_in_which_the_write_commits(store, membership, change):
+    store.before_commit = partial(open_round, store)
+    await MEMBER_CHANGES[change](membership)
+    is_withdrawn = [await Ledger(store).is_key_withdrawn(SITE.name, round_number) for round_number in range(3)]
+    assert is_withdrawn == [False, change in ("revocation", "reissue"), False]
 
 
 async def test_revoked_administrator_cannot_reinstate_itself(store, membership):

@@ -50,7 +50,7 @@ async def test_no_round_opens_or_ends_until_every_running_site_has_answered(stor
     with pytest.raises(TimeoutError):
         await run_check(store, ledger, 0.5)
     assert await ledger.end_round(state, result, None) is None
-    assert not await ledger.open_round(state, states[1], settings)
+    assert not await ledger.open_round(state, states[1], settings, await ledger.get_membership_version())
 
     await record_confirmation(store, check_id, "b")
     await run_check(store, ledger, 60)

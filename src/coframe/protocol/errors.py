@@ -42,6 +42,7 @@ class Reason(StrEnum):
     RESIDUAL_LIMIT = "residual_limit"
     VALIDATION_LIMIT = "validation_limit"
     ROUND_TIMEOUT = "round_timeout"  # The round's time ran out while the coordinator owed the site time.
+    KEY_WITHDRAWN = "key_withdrawn"  # An administrator revoked or replaced the key during the audit. No offense.
     EVALUATION_FAILED = "evaluation_failed"  # The evaluation raised an error on the nodes.
 
     # Skipped rounds.

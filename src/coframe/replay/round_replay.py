@@ -61,7 +61,7 @@ async def recompute_verdicts(
         await read_submission(recomputer.read_blob, submission)
         # Only the nodes saw the time pass. What can be rechecked is that an answer is missing.
         refusal = submission.verdict.refusal
-        if refusal is None or refusal.reason != Reason.ROUND_TIMEOUT:
+        if refusal is None or refusal.reason not in (Reason.ROUND_TIMEOUT, Reason.KEY_WITHDRAWN):
             with locate_errors(f"site {submission.participant!r}"):
                 subject = f"the verdict on {len(submission.answers)} of {EXCHANGE_COUNT} answers"
                 _require_same_reason(subject, refusal, Refusal(Reason.AUDIT_TIMEOUT, "an answer is missing"))

@@ -53,6 +53,7 @@ _ADVICE = {
         "The pool delayed the audit until the round's time ran out. No action is needed, unless this recurs: then "
         "tell the administrator, because a long series suspends the site."
     ),
+    Reason.KEY_WITHDRAWN: "The administrator revoked or replaced this site's key during the audit. It is no offense.",
     Reason.ROUND_ABORTED: "The administrator aborted the round. No action is needed.",
     Reason.EVALUATION_FAILED: "The nodes failed to evaluate the delta. Ask the administrator to read their logs.",
     Reason.STORAGE_FULL: (

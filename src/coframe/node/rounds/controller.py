@@ -19,9 +19,10 @@ from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
-from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 logger = structlog.get_logger()
@@ -80,10 +81,7 @@ class Controller:
         table, now = active.table, active.clock.get_time()
         timed_out = active.timer.list_timed_out(now)
         if self._should_attempt("timeout", bool(timed_out)):
-            build_verdict = get_round_format(active.record.version).build_timeout_verdict
-            await asyncio.gather(
-                *(record_verdict(self._ledger, table, slot, build_verdict(refusal)) for slot, refusal in timed_out)
-            )
+            await asyncio.gather(*(self._record_timeout(active, slot, refusal) for slot, refusal in timed_out))
         if state.phase == "open":
             if self._should_attempt("close", table.is_complete or now >= active.timer.get_closing_time(now)):
                 if closed := await self._ledger.close_round(state):
@@ -107,6 +105,13 @@ class Controller:
                 await self._adopt_state(await self._publisher.end_round(state, active, self._release_publication))
             finally:
                 self._release_publication()
+
+    async def _record_timeout(self, active: ActiveRound, slot: Slot, refusal: Refusal) -> None:
+        verdict = get_round_format(active.record.version).build_timeout_verdict(refusal)
+        if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
+            message = "an administrator revoked or replaced the site's key before it had answered every challenge"
+            verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))
+        await record_verdict(self._ledger, active.table, slot, verdict)
 
     def _release_publication(self) -> None:
         """The other nodes no longer wait for this one's attempt."""

@@ -133,6 +133,7 @@ class Opener:
         report = await self._records.get_latest_report(state)
         standings = report.standings if report else {}
         rules = get_round_format(config.version).records
+        membership_version = await self._ledger.get_membership_version()
         roster = rules.build_roster(
             {
                 member.name: member.public_key
@@ -184,7 +185,7 @@ class Opener:
             previous_update = get_round_format(config.version).combining.select_previous_update(published, record)
             record = replace(record, previous_update=previous_update)
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
-        if not await self._ledger.open_round(state, opened, settings):
+        if not await self._ledger.open_round(state, opened, settings, membership_version):
             return None
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
         self._blocking_cause = None

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
+from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import (
@@ -37,16 +37,18 @@ RESTORE_KEY = "restore/state"  # While this key or the next exists, no round ope
 RESTORE_IDS_KEY = "restore_ids"  # Of the finished reconciliations that precede this state, separated by spaces.
 START_CHECK_KEY = "start_check/id"
 REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
+MEMBERSHIP_VERSION_KEY = "membership_version"  # Changes with each member write that an opening must not miss.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
 REINSTATEMENT_PREFIX = "member_reinstatements/"  # The generation of the newest write that lifted a revocation.
+KEY_WITHDRAWAL_PREFIX = "key_withdrawals/"  # The newest round in which an administrator withdrew a site's key.
 SLOT_PREFIX = "slots/"
 ATTEMPT_PREFIX = "attempts/"  # By the round whose report will list them.
 ROUND_TIME_PREFIX = "elapsed/"  # A recent round time in decimal milliseconds.
 REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
-MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
+MEMBERS_PER_TRANSACTION = 500  # Up to five operations each.
 
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
@@ -148,6 +150,12 @@ def _build_state_conditions(state: RoundState) -> dict[str, bytes | None]:
     return {STATE_KEY: ValuePrefix(encoded[: encoded.index(b',"record":')]), next_result_key: None}
 
 
+def _withdraws_site_key(previous: Member | None, member: Member) -> bool:
+    if previous is None or not previous.is_active_site:
+        return False
+    return not member.is_active_site or member.public_key != previous.public_key
+
+
 def _advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSettings:
     return replace(settings, generation=1 if current.generation is UNSET else current.generation + 1)
 
@@ -213,9 +221,18 @@ class Ledger:
         """Return whether the sites have yet to show that the round state is current."""
         return any([await self._metadata.get(key) for key in (START_CHECK_KEY, RESTORE_KEY)])
 
-    async def open_round(self, previous: RoundState, opened: RoundState, settings: PoolSettings) -> bool:
-        expected = {STATE_KEY: previous, SETTINGS_KEY: settings, READ_ONLY_KEY: None, START_CHECK_KEY: None}
-        return await self._swap_message(expected, {STATE_KEY: opened})
+    async def open_round(
+        self, previous: RoundState, opened: RoundState, settings: PoolSettings, membership_version: bytes | None
+    ) -> bool:
+        """``membership_version`` must have been read before the members from which the roster was built."""
+        expected = {
+            STATE_KEY: encode_message(previous),
+            SETTINGS_KEY: encode_message(settings),
+            MEMBERSHIP_VERSION_KEY: membership_version,
+            READ_ONLY_KEY: None,
+            START_CHECK_KEY: None,
+        }
+        return await self._metadata.transact(expected, {STATE_KEY: encode_message(opened)})
 
     async def close_round(self, state: RoundState, abort: Refusal | UnsetType = UNSET) -> RoundState | None:
         """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
@@ -364,6 +381,13 @@ class Ledger:
     async def get_member(self, name: str) -> Member | None:
         return await self._get_message(MEMBER_PREFIX + name, Member)
 
+    async def get_membership_version(self) -> bytes | None:
+        return await self._metadata.get(MEMBERSHIP_VERSION_KEY)
+
+    async def is_key_withdrawn(self, name: str, round_number: int) -> bool:
+        """Return whether an administrator revoked or replaced the key of site ``name`` during ``round_number``."""
+        return await self._metadata.get(KEY_WITHDRAWAL_PREFIX + name) == b"%d" % round_number
+
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
 
@@ -386,8 +410,12 @@ class Ledger:
     def watch_members(self) -> AsyncIterator[tuple[bool, list[Member]]]:
         return self._watch_messages(MEMBER_PREFIX, Member)
 
-    async def swap_members(self, changes: Sequence[tuple[Member | None, Member]]) -> bool:
-        """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record."""
+    async def swap_members(self, changes: Sequence[tuple[Member | None, Member]], is_rotation: bool = False) -> bool:
+        """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record.
+
+        ``is_rotation`` marks a member's change of its own key, which it can repeat at will. Such a write neither fails
+        an opening in progress nor excuses an unanswered audit.
+        """
         expected: dict[str, bytes | None] = {}
         puts: dict[str, bytes] = {}
         keys = [MEMBER_GENERATION_PREFIX + member.name for _, member in changes]
@@ -401,6 +429,15 @@ class Ledger:
             if member.public_key is not None and (previous is None or previous.public_key != member.public_key):
                 index_key = MEMBER_KEY_PREFIX + member.public_key
                 expected[index_key], puts[index_key] = None, member.name.encode()
+        if not is_rotation:
+            puts[MEMBERSHIP_VERSION_KEY] = hash_bytes(
+                b"".join(key.encode() + b"=" + puts[key] for key in keys)
+            ).encode()
+            withdrawn_names = [member.name for previous, member in changes if _withdraws_site_key(previous, member)]
+            if withdrawn_names:
+                state = await self.get_state()
+                expected |= _build_state_conditions(state)
+                puts |= {KEY_WITHDRAWAL_PREFIX + name: b"%d" % state.round_number for name in withdrawn_names}
         return await self._metadata.transact(expected, puts)
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:

@@ -112,7 +112,9 @@ class Membership:
                     f"{MAX_WRITE_COUNT} and one more in each round",
                 )
             key_change = _build_key_change(member, round_number)
-            await self._swap_member(member, replace(member, public_key=public_key, key_change=key_change))
+            await self._swap_member(
+                member, replace(member, public_key=public_key, key_change=key_change), is_rotation=True
+            )
 
     async def recover_key(self, certificate: KeyCertificate) -> Member:
         """Bind the certified key to its member, if a restore has undone that. A revoked member stays revoked."""
@@ -128,10 +130,10 @@ class Membership:
                 message = f"key {certificate.public_key} of {member.name!r} was revoked or replaced"
                 raise RefusalError(Reason.UNAUTHENTICATED, message)
             recovered = replace(member, public_key=certificate.public_key, key_change=certificate.key_change)
-            await self._swap_member(member, recovered)
+            await self._swap_member(member, recovered, is_rotation=True)
 
-    async def _swap_member(self, member: Member, updated: Member) -> None:
-        is_swapped = await self._ledger.swap_members([(member, updated)])
+    async def _swap_member(self, member: Member, updated: Member, is_rotation: bool = False) -> None:
+        is_swapped = await self._ledger.swap_members([(member, updated)], is_rotation)
         is_new_key = updated.public_key != member.public_key
         if not is_swapped and is_new_key and await self._ledger.get_member(member.name) == member:
             # The ledger's message names the key's owner, which a site must not learn.
