@@ -69,6 +69,7 @@ def _build_report(logs: Logs) -> dict[str, object]:
         "fps": period_s and round(1 / period_s, 3),
         "missing": findings.missing,
         "unreadable": findings.unreadable,
+        "left_out": findings.left_out,
         "dropped_frames": dict(findings.dropped_frames),
         "ignored_files": dict(findings.ignored_files),
         "notes": list(findings.notes),
@@ -107,6 +108,9 @@ def _print_report(logs: Logs) -> None:
         click.echo(f"State:          {_describe_columns(logs.states)}")
     _print_section("Missing:", len(findings.missing), findings.missing)
     _print_section("Unreadable:", len(findings.unreadable), findings.unreadable)
+    click.echo(f"{'Ambiguous:':<16}{sum(len(group.messages) for group in findings.left_out):,}")
+    for group in findings.left_out:
+        click.echo("  " + "\n    ".join(group.format_lines()))
     _print_causes("Dropped frames:", findings.dropped_frames)
     _print_causes("Ignored files:", findings.ignored_files)
     _print_section("Notes:", len(findings.notes), list(findings.notes))

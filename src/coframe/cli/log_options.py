@@ -13,8 +13,8 @@ from coframe.protocol.config_files import ConfigError, convert_config
 def build_log_options(arguments: Mapping[str, Any], base: LogOptions | None = None) -> LogOptions:
     """Return ``base``, or the defaults, with each of ``arguments`` that was given."""
     changes = {key: value for key, value in arguments.items() if value not in (None, ())}
-    if "episodes" in changes:
-        changes["episodes"] = split_names(changes["episodes"])
+    for key in changes.keys() & {"episodes", "assume"}:
+        changes[key] = split_names(changes[key])
     for key in changes.keys() & {"rename", "camera_rename", "action_scale", "state_scale"}:
         changes[key] = _parse_assignments(key, split_names(changes[key]))
     if "frame_size" in changes:

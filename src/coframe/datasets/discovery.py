@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from coframe.datasets.assumptions import LeftOut
 from coframe.datasets.disk_cache import DiskCache, load_or_read
 from coframe.datasets.naming import build_sort_key
 from coframe.datasets.reader import LogError, attribute_errors
@@ -45,6 +46,7 @@ class Findings:
 
     missing: list[str] = field(default_factory=list)  # One message for each episode or file.
     unreadable: list[str] = field(default_factory=list)
+    left_out: list[LeftOut] = field(default_factory=list)  # What an assumption would add.
     notes: dict[str, None] = field(default_factory=dict)  # An ordered set.
     dropped_frames: Counter[str] = field(default_factory=Counter)  # By cause.
     ignored_files: Counter[str] = field(default_factory=Counter)  # By cause.
@@ -56,6 +58,7 @@ class Findings:
         """Return a few lines that give a count and a cause for each kind of finding."""
         lists = {"missing episodes": self.missing, "unreadable episodes or files": self.unreadable}
         lines = [f"{label}: {len(items):,}, such as: {items[0]}" for label, items in lists.items() if items]
+        lines += ["; ".join(group.format_lines()) for group in self.left_out]
         lines += list(self.notes)[:SUMMARY_NOTE_COUNT]
         if len(self.notes) > SUMMARY_NOTE_COUNT:
             lines.append(f"further notes: {len(self.notes) - SUMMARY_NOTE_COUNT:,}; see `coframe data inspect --json`")

@@ -14,6 +14,7 @@ from types import ModuleType
 import msgspec
 import numpy as np
 
+from coframe.datasets.assumptions import Ambiguity, group_ambiguities
 from coframe.datasets.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
 from coframe.datasets.disk_cache import DiskCache, load_or_read
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
@@ -60,7 +61,7 @@ def _index_usable_camera(
 ) -> Recording:
     """If any camera is allowed and the first has no episode, as a slow debug topic does, use the next that has one."""
     first = index_files(paths, options, allow_any_camera)
-    if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
+    if first.episodes or first.ambiguous or first.reader is None or not allow_any_camera or options.camera is not None:
         return first
     for camera in first.available_cameras:
         name = rename_camera(camera, first.available_cameras, options)
@@ -227,6 +228,7 @@ class _IndexBuilder:
         self._path, self._options, self._file = path, options, EpisodeFile()
         self._used_columns = used_columns
         self.findings = Findings()
+        self._ambiguities: list[Ambiguity] = []
         self._named_problems: set[str] = set()  # The messages of unreadable episodes whose names are known.
         self._groups: dict[object, _Group] = {}
         self._cameras: dict[str, None] = {}
@@ -248,6 +250,9 @@ class _IndexBuilder:
         findings.missing += [message for name, message in recording.missing if self._is_selected(recording, name)]
         findings.unreadable += [
             message for name, message in recording.unreadable if not name or self._is_selected(recording, name)
+        ]
+        self._ambiguities += [
+            item for item in recording.ambiguous if not item.name or self._is_selected(recording, item.name)
         ]
         self._named_problems.update(message for name, message in recording.unreadable if name)
         self._uses_swap_red_blue |= recording.uses_swap_red_blue
@@ -378,6 +383,7 @@ class _IndexBuilder:
         path, findings = self._path, self.findings
         unmatched = [str(pattern) for pattern in self._options.episodes if pattern not in self._matched_patterns]
         file_problems = [message for message in findings.unreadable if message not in self._named_problems]
+        file_problems += [item.message for item in self._ambiguities if not item.name]
         if unmatched and file_problems and self._groups:  # The unreadable files can hold those episodes.
             findings.missing += [f"{path} has no readable episode {pattern}" for pattern in unmatched]
         elif unmatched and self._first_names:
@@ -385,6 +391,8 @@ class _IndexBuilder:
             causes = [f"; a file that may hold it is unreadable: {cause}" for cause in file_problems[:1]]
             raise LogError("".join([message, ", ".join(self._first_names), *causes]))
         if not self._groups:
+            if ambiguous := [line for group in findings.left_out for line in group.format_lines()]:
+                raise LogError(f"{path} has no usable episode: {'; '.join([*findings.unreadable[:1], *ambiguous])}")
             for cause in chain(findings.unreadable, findings.missing, reversed(findings.notes)):
                 raise LogError(f"{path} has no readable episode: {cause}")
             raise LogError(f"{path} has no logs, expected {EXPECTED_LOGS}")
@@ -402,6 +410,7 @@ class _IndexBuilder:
         return None
 
     def build_logs(self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys) -> Logs:
+        self.findings.left_out = group_ambiguities(self._ambiguities, self._options.assume)
         self._check_selection()
         reference = self._choose_reference(prefer_commands, pool_names, known_ids)
         findings, rows, formats = self.findings, bytearray(), set()

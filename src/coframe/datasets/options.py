@@ -6,6 +6,8 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import force_setattr
 
+from coframe.datasets.assumptions import get_statement
+
 MAX_FRAME_STRIDE = 256
 MAX_FRAME_SIDE = 512
 MAX_PIXEL_STEM_SIDE = 128
@@ -44,8 +46,12 @@ class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     swap_red_blue: bool | None = None  # ROS and ALOHA: for images whose format does not settle the channel order.
     check_ranges: bool = True
     frame_size: tuple[_FrameSide, _FrameSide] | None = None  # `pool init`: the stem's height and width.
+    assume: tuple[str, ...] = ()  # The accepted assumptions, under which ambiguous recordings are read.
 
     def __post_init__(self) -> None:
+        force_setattr(self, "assume", tuple(sorted(set(split_names(self.assume)))))
+        for assumption in self.assume:
+            get_statement(assumption)
         for option in _NAME_OPTIONS:  # Equal selections compare equal, however they were written.
             names = split_names(getattr(self, option))
             if len(set(names)) != len(names):

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import Ambiguity
 from coframe.datasets.disk_cache import mark_read_uncacheable
 from coframe.protocol.errors import CoframeError
 
@@ -109,6 +110,7 @@ class Recording:
     episodes: list[LogEpisode] = field(default_factory=list)
     missing: list[EpisodeProblem] = field(default_factory=list)
     unreadable: list[EpisodeProblem] = field(default_factory=list)
+    ambiguous: list[Ambiguity] = field(default_factory=list)
     dropped_frames: Counter[str] = field(default_factory=Counter)  # By cause.
     notes: list[str] = field(default_factory=list)
     linked_paths: set[Path] = field(default_factory=set)  # Other files that the recording refers to.

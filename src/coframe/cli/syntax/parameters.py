@@ -58,6 +58,7 @@ LOG_SELECTION_OPTIONS = (
     _create_list_option("--state-scale", "Logs: PATTERN=FACTOR multiplies state columns."),
     _create_list_option("--rename", "Logs: OLD=NEW renames an action or state column."),
     EPISODES_OPTION,
+    _create_list_option("--assume", "Logs: assumptions under which ambiguous frames are read; see `data inspect`."),
     create_single_option("--fps", click.FLOAT, "HDF5 logs: the frame rate, if the files store none."),
     create_single_option("--maximum-gap-ms", POSITIVE_COUNT, "ROS logs: the longest pause within an episode (1000)."),
     create_single_option("--command-timeout-ms", POSITIVE_COUNT, "ROS logs: how long a message stays in force."),
