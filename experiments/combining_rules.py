@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from benchmarks.learning import pools, runs
 from benchmarks.privacy import revisions
-from coframe.aggregation.result_check import ResultCheck
 from coframe.aggregation.validation import measure_held_out_ratios
-from coframe.aggregation.version3.result_check import Version3ResultCheck
+from coframe.formats.version2.result_check import ResultCheck
+from coframe.formats.version3.result_check import Version3ResultCheck
 from coframe.model.data import EpisodeSource
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import RoundPolicy

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from benchmarks.learning import pools, runs
 from benchmarks.learning.poisoning import POISONS, get_weight_limits, sample_validation_transitions, train_delta
 from benchmarks.site_models.views import build_view_matrix, generate_view
-from coframe.aggregation.gates import Gates
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.formats.version2.gates import Gates
 from coframe.model.data import Episodes
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.simulation.federation import Federation, TrainingSite

@@ -18,9 +18,9 @@ from msgspec.structs import replace
 from benchmarks.learning import pools
 from benchmarks.learning.poisoning import POISONS
 from benchmarks.model import real_logs
-from coframe.aggregation.rules import VERSION_3_COMBINING, VERSION_4_COMBINING
 from coframe.aggregation.validation import measure_held_out_ratios
-from coframe.aggregation.version4 import result_check
+from coframe.formats.version3 import VERSION_3_COMBINING
+from coframe.formats.version4 import VERSION_4_COMBINING, result_check
 from coframe.model.data import EpisodeSource
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import RoundPolicy

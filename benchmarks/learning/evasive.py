@@ -17,7 +17,7 @@ from benchmarks.learning.predictive import (
 )
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.aggregation.version3.coalitions import update_instability
+from coframe.formats.version3.coalitions import update_instability
 from coframe.model.data import create_generator
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Verdict

@@ -25,7 +25,7 @@ from coframe.protocol.gate_config import Q16_ONE, GateConfig, GateMedians, Incre
 WEIGHT_SCALE, FEATURE_SCALE = 2.0**MASTER_BITS, 2.0**ACTIVATION_BITS
 MAX_SQUARED_LATENT_CHANGE = 0.2  # Well within the residual limit, without a rotation that would cost norm.
 CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 5])  # Gives every constraint about the same controller gain.
-MAX_GAIN_FACTOR, MAX_OPPOSITION = 1.8, 0.04  # Just within the ranges of ``aggregation.version3.review``.
+MAX_GAIN_FACTOR, MAX_OPPOSITION = 1.8, 0.04  # Just within the ranges of ``formats.version3.review``.
 FULL_SHARE = BAD_SITE_COUNT / SITE_COUNT * GateConfig().outer_rate / Q16_ONE
 
 Goal = Literal["error", "genesis", "initial weights", "growth", "decay", "opposition"]

@@ -13,7 +13,7 @@ from benchmarks.learning.poisoning import Coalition, Vector, disguise_delta, get
 from benchmarks.learning.pools import MODEL, SITE_COUNT, get_definition
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
-from coframe.aggregation.outer_step import FACTOR_BITS
+from coframe.aggregation.update import FACTOR_BITS
 from coframe.aggregation.validation import ValidationSample, draw_validation_sample
 from coframe.model.data import Episodes, create_generator
 from coframe.model.layout import get_layer_offsets

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.version4.weight_cap import compute_weight_cap
+from coframe.aggregation.weight_cap import compute_weight_cap
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate
 from coframe.replay.contributions import list_contributions

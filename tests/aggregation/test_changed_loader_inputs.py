@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.pool_directory import build_genesis
-from coframe.aggregation import gates
 from coframe.formats.loading import ContextLoader
+from coframe.formats.version2 import gates
 from coframe.protocol.errors import IntegrityError
 
 

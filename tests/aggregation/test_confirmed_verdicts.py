@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from coframe.aggregation import gates
 from coframe.concurrency import core_groups
+from coframe.formats.version2 import gates
 from coframe.node.rounds.active_round import create_confirmed_context
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.blobs import BlobKind, describe_blob

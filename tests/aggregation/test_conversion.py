@@ -87,7 +87,7 @@ def test_converted_pool_is_calibrated_with_its_rounding_step(vector_assets, monk
         calibrated_recipes.append(definition.config.recipe)
         return definition.config.gates, 1, 1
 
-    monkeypatch.setattr("coframe.aggregation.version3.config._LARGE_MODEL_WEIGHT_COUNT", 0)
+    monkeypatch.setattr("coframe.aggregation.config._LARGE_MODEL_WEIGHT_COUNT", 0)
     monkeypatch.setattr("coframe.simulation.upgrade.calibrate_gates", record_recipe)
     upgraded = derive_upgrade(CONFIG, encode_assets(vector_assets), initialize_weights(MODEL, 1), site_count=site_count)
     assert calibrated_recipes == [upgraded.config.recipe]

@@ -3,10 +3,10 @@ import math
 import numpy as np
 import pytest
 
-from coframe.aggregation.block_update import BlockCodec
 from coframe.aggregation.huffman_update import GROUP_LENGTH, HuffmanCodec
 from coframe.aggregation.partial_sum import split_stripes
 from coframe.aggregation.update import CHUNK_LENGTH, OuterStep
+from coframe.formats.version2.block_update import BlockCodec
 from coframe.model.formats import MASTER_LIMIT
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from coframe.aggregation import _native
-from coframe.aggregation.block_update import BlockCodec
 from coframe.aggregation.partial_sum import (
     Contribution,
     PartialSum,
@@ -19,6 +18,7 @@ from coframe.aggregation.partial_sum import (
 from coframe.aggregation.threads import SEGMENT_LENGTH
 from coframe.aggregation.update import OuterStep
 from coframe.aggregation.validation import compute_errors
+from coframe.formats.version2.block_update import BlockCodec
 from coframe.model.formats import MASTER_LIMIT
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.review import MAX_RATE_HALVING_COUNT
-from coframe.aggregation.rules import VERSION_2_COMBINING
 from coframe.aggregation.sketches import SketchProjection, compute_cosines, stack_sketches
+from coframe.formats.version2 import VERSION_2_COMBINING
+from coframe.formats.version2.review import MAX_RATE_HALVING_COUNT
 from coframe.model.layout import get_parameter_count, split_layers
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes

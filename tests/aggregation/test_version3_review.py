@@ -3,11 +3,11 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.rules import VERSION_3_COMBINING as RULES
 from coframe.aggregation.sketches import EffectProjection, stack_sketches
 from coframe.aggregation.validation import Scores
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
-from coframe.aggregation.version3.spectral_filter import NOISE_EIGENVALUE, filter_weights
+from coframe.formats.version3 import VERSION_3_COMBINING as RULES
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.formats.version3.spectral_filter import NOISE_EIGENVALUE, filter_weights
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.gate_config import (
     EFFECT_SKETCH_LENGTH,

@@ -6,16 +6,17 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.aggregation import config as version3_config
 from coframe.aggregation.assets import decode_assets, encode_withheld_episodes
+from coframe.aggregation.interfaces import AppliedRevision, References
 from coframe.aggregation.payload import build_payload, get_probe_embeddings
-from coframe.aggregation.result_check import AppliedRevision, References
-from coframe.aggregation.rules import VERSION_2_COMBINING, VERSION_3_COMBINING
 from coframe.aggregation.sketches import stack_sketches
-from coframe.aggregation.version3 import config as version3_config
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
 from coframe.alignment import IDENTITY
 from coframe.formats import get_round_format
 from coframe.formats.loading import ContextLoader, create_round_context
+from coframe.formats.version2 import VERSION_2_COMBINING
+from coframe.formats.version3 import VERSION_3_COMBINING
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import split_layers
 from coframe.model.optimizer import get_step_sizes

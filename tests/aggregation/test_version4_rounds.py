@@ -3,9 +3,9 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
-from coframe.aggregation.version4.result_check import STALE_BEST_REVISION_COUNT
-from coframe.aggregation.version4.weight_cap import MAX_MASKING_QUORUM, compute_weight_cap
+from coframe.aggregation.weight_cap import MAX_MASKING_QUORUM, compute_weight_cap
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT
+from coframe.formats.version4.result_check import STALE_BEST_REVISION_COUNT
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory
 from coframe.protocol.record_rules import VERSION_4_RECORDS

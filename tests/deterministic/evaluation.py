@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from coframe.aggregation.interfaces import FinishedRevision
 from coframe.aggregation.partial_sum import Stripe
-from coframe.aggregation.result_check import FinishedRevision
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.encoding import decode_message, derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason

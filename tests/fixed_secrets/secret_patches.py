@@ -44,7 +44,8 @@ SECRET_PATCHES = {
     "coframe.site.client": ("secrets", SimpleNamespace(token_bytes=derive_site_secret)),
 }
 CHALLENGE_PATCHES = dict.fromkeys(
-    ("coframe.protocol.rounds", "coframe.aggregation.gates"), ("derive_bytes", derive_without_record_hash)
+    ("coframe.protocol.rounds", "coframe.aggregation.gates", "coframe.formats.version2.gates"),
+    ("derive_bytes", derive_without_record_hash),
 )
 PATCHES = SECRET_PATCHES | CHALLENGE_PATCHES
 

@@ -12,8 +12,8 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.payload import build_payload
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
 from coframe.alignment import IDENTITY
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT
 from coframe.model.data import Episodes
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig, GateHistory, ReviewPolicy
 from coframe.protocol.pool_config import RoundPolicy

@@ -2,7 +2,7 @@
 
 import pytest
 
-from coframe.aggregation.version4.result_check import STALE_BEST_REVISION_COUNT
+from coframe.formats.version4.result_check import STALE_BEST_REVISION_COUNT
 from coframe.protocol.gate_config import Q16_ONE
 from tests.known_issues.pools import create_definition
 from tests.known_issues.scenarios import (

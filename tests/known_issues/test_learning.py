@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.payload import build_payload
-from coframe.aggregation.version3.coalitions import update_instability
 from coframe.alignment import IDENTITY
+from coframe.formats.version3.coalitions import update_instability
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.trainer import train
 from coframe.protocol.gate_config import Q16_ONE

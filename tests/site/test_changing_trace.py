@@ -6,8 +6,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from coframe.aggregation import config as version3_config
 from coframe.aggregation.assets import encode_assets
-from coframe.aggregation.version3 import config as version3_config
 from coframe.audit import commitment
 from coframe.audit.base_responder import BaseResponder
 from coframe.audit.trace_directory import DisclosureError

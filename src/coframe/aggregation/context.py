@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.gates import GatedDelta, Gates, check_frame
+from coframe.aggregation.gates import check_frame
 from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
+from coframe.aggregation.interfaces import AppliedRevision, DeltaGates, GatedDelta, References, RevisionCheck
+from coframe.aggregation.interfaces import FinishedRevision as FinishedRevision
 from coframe.aggregation.networks import DeltaLayers
-from coframe.aggregation.outer_step import FACTOR_BITS
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
     MAX_CONTRIBUTION_COUNT,
@@ -27,11 +28,9 @@ from coframe.aggregation.partial_sum import (
     split_stripes,
 )
 from coframe.aggregation.payload import Payload
-from coframe.aggregation.result_check import AppliedRevision, References, ResultCheck
-from coframe.aggregation.result_check import FinishedRevision as FinishedRevision
 from coframe.aggregation.rules import CombiningRules
 from coframe.aggregation.threads import map_in_threads
-from coframe.aggregation.update import CHUNK_LENGTH, OuterStep
+from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.audit.scheme import AuditScheme
 from coframe.model.data import Episodes
 from coframe.protocol.blobs import verify_blob
@@ -101,7 +100,7 @@ class RoundContext:
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
         self._gates = self._create_gates()
         self._verdict_inputs = InputChecksum(self._gates)
-        self._result_check: ResultCheck | None = None
+        self._result_check: RevisionCheck | None = None
         self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
         # For a caller without a blob store. It receives the payload of each delta that the gates accept.
         self.on_delta_accepted: Callable[[Verdict, Bytes], None] = lambda _verdict, _payload: None
@@ -116,7 +115,7 @@ class RoundContext:
                 self._previous_chunks = [memoryview(previous_update)[offset:] for offset in offsets]
         self._result_inputs = InputChecksum(self._result_check)
 
-    def _create_gates(self) -> Gates:
+    def _create_gates(self) -> DeltaGates:
         seed, history = bytes.fromhex(self.secret), self.record.get_history()
         return self.rules.gates_type(self.config, self.assets, self.base_weights, seed, history)
 
@@ -374,7 +373,7 @@ class RoundContext:
         codec, thread_count = self.rules.update_codec, self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
         return AppliedRevision(out, codec.apply_and_measure_update(self.base_weights, update, out, thread_count))
 
-    def _get_result_check(self) -> ResultCheck:
+    def _get_result_check(self) -> RevisionCheck:
         if self._result_check is None:
             raise CoframeError(f"the context of round {self.record.round_number} was created for verdicts only")
         return self._result_check

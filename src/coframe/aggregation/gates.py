@@ -4,14 +4,15 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.deltas import AlignedDelta, DeltaAligner, Products
+from coframe.aggregation.deltas import AlignedDelta, Products
+from coframe.aggregation.interfaces import DeltaGates, GatedDelta
 from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
-from coframe.aggregation.sketches import SketchProjection
+from coframe.aggregation.sketches import EffectProjection, SketchProjection
 from coframe.aggregation.validation import MAX_RATIO, Scores, compute_gain, draw_validation_sample, measure_network
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
@@ -19,21 +20,15 @@ from coframe.alignment.procrustes import (
     Rotation,
     compute_mean_cosine,
     compute_orthogonality_error,
-    multiply_q24,
 )
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, IncreaseGate, Measurements
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, GateMedians, IncreaseGate, Measurements
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Verdict
 
 REFERENCE_SCALE = Q16_ONE // 4  # Validation increases are reported as if measured at this scale.
 FRAME_TOLERANCE = 1024  # Q24, about 6e-5: admits an orthogonal matrix that was computed in float32.
-
-
-class GatedDelta(NamedTuple):
-    verdict: Verdict
-    aligned_layers: DeltaLayers
 
 
 class GatedValue(NamedTuple):
@@ -52,6 +47,11 @@ def compute_weight(gate: IncreaseGate, increase: int) -> int:
     return max(1, (FULL_WEIGHT - FULL_WEIGHT * remainder // (2 * gate.halving_width)) >> halving_count)
 
 
+def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
+    """A minority can move the model to where all honest deltas exceed a fixed limit. The majority keeps its weight."""
+    return replace(gate, full_weight_limit=max(gate.full_weight_limit, median * 3 // 2)) if median else gate
+
+
 def describe_excess(subject: str, value: int, limit: int) -> str:
     return f"{subject} is {value / Q16_ONE:.4f}, above the limit of {limit / Q16_ONE:.4f}"
 
@@ -64,8 +64,8 @@ def check_frame(frame: Rotation) -> Refusal | None:
     return Refusal(Reason.INVALID_FRAME, f"the starting frame has orthogonality error {actual:.3g}, limit {limit:.3g}")
 
 
-class Gates(DeltaAligner):
-    """The gates of format versions 1 and 2 for one set of base weights and one validation sample. Thread-safe."""
+class Gates(DeltaGates):
+    """The gates of the current format version."""
 
     def __init__(
         self,
@@ -84,9 +84,9 @@ class Gates(DeltaAligner):
         self._projection = SketchProjection(config.model, seed)
         with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
             self._base_scores = measure_network(network, self._sample)
+        self._effect_projection = EffectProjection(self._base_scores, seed)
 
     def get_scalar_references(self) -> tuple[object, ...]:
-        """Return the measurements of the base weights that are not arrays, which no ``InputChecksum`` covers."""
         scores = self._base_scores
         return self.base_squared_norm, scores.ratios, scores.latent_norm, scores.divisors
 
@@ -98,29 +98,14 @@ class Gates(DeltaAligner):
         participant: str = "",
         thread_count: int = 1,
     ) -> GatedDelta:
-        """Run every gate. A refusal that has no measurements is raised as ``RefusalError``.
-
-        Each ``delta_id`` gets independent random draws. ``participant`` selects the penalty.
-        """
-        aligned = self._align_checked_delta(payload, start_layers, delta_id, thread_count)
+        extents = self.check_range(payload, thread_count)
+        self._check_probes(payload, start_layers, thread_count)
+        aligned = self.measure_aligned_delta(payload, start_layers, extents)
         layers = aligned.layers
         if refusal := self._check_alignment(payload, aligned.alignment):
             return GatedDelta(Verdict(refusal, self._measure_geometry(aligned, self.sum_products(aligned, {}))), layers)
         verdict = self._validate_delta(aligned, delta_id, thread_count)
         return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
-
-    def _align_checked_delta(
-        self, payload: Payload, start_layers: Layers, delta_id: bytes, thread_count: int
-    ) -> AlignedDelta:
-        """Check the range and the probes. Only version 2 has a ``checked_probe_count``."""
-        extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
-        if checked_count is UNSET:
-            self._check_probes(payload, start_layers, np.arange(len(self._probes)), thread_count)
-        aligned = self.measure_aligned_delta(payload, start_layers, extents)
-        if checked_count is not UNSET:
-            rows = self._select_probes(payload, aligned.alignment, checked_count, delta_id)
-            self._check_probes(payload, start_layers, rows, thread_count)
-        return aligned
 
     def _compute_clip(self, norm: int) -> int:
         return min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
@@ -130,20 +115,31 @@ class Gates(DeltaAligner):
         (rotation, residual), norm, clip = aligned.alignment, aligned.norm, self._compute_clip(aligned.norm)
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
         growth = self._normalize_product(products.outward, clip)
-        return Measurements(compute_mean_cosine(rotation), residual, norm, clip, growth=growth)
+        # A delta that multiplies the weight decay is harmless in one round, and ruinous over ten.
+        contraction = self._normalize_product(products.inward, clip)
+        return Measurements(compute_mean_cosine(rotation), residual, norm, clip, growth=growth, contraction=contraction)
 
     def _normalize_product(self, product: int, clip: int) -> int:
         return min(MAX_RATIO, clip * product // max(self.base_squared_norm, 1))
 
     def _list_gated_values(self, measured: Measurements) -> list[GatedValue]:
-        limits = self._limits
-        return [
+        limits, medians = self._limits, self._history.medians or GateMedians()
+        values = [
             GatedValue("the increase of the 1-step validation ratio", limits.one_step, measured.one_step_increase or 0),
             GatedValue(
                 "the increase of the 5-step validation ratio", limits.five_step, measured.five_step_increase or 0
             ),
             GatedValue("the relative growth of the weights", limits.growth, measured.growth),
             GatedValue("the relative shrinkage of the latents", limits.shrinkage, measured.shrinkage or 0),
+            GatedValue(
+                "the relative contraction of the weights",
+                limits.contraction or IncreaseGate(),
+                measured.contraction or 0,
+            ),
+        ]
+        return [
+            entry._replace(gate=_raise_to_median(entry.gate, median))
+            for entry, median in zip(values, astuple(medians), strict=True)
         ]
 
     def _apply_history(self, verdict: Verdict, layers: DeltaLayers, penalty: int) -> Verdict:
@@ -160,18 +156,9 @@ class Gates(DeltaAligner):
         sketch = self._projection.compute_sketch(layers)
         return Verdict(None, measured, sketch + (verdict.sketch or b""))
 
-    def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
-        """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret."""
-        errors = np.square(multiply_q24(payload.probe_embeddings, alignment.rotation) - self.base_embeddings).sum(
-            axis=1
-        )
-        largest, others = np.split(np.argsort(-errors, kind="stable"), [count // 3])
-        draws = np.frombuffer(derive_bytes("checked probes", self._seed, delta_id, length=8 * len(others)), "<u8")
-        return np.concatenate([largest, others[np.argsort(draws, kind="stable")[: count - len(largest)]]])
-
-    def _check_probes(self, payload: Payload, start_layers: Layers, rows: NDArray[np.intp], thread_count: int) -> None:
-        expected = self.embed_with_delta(self._probes[rows], payload, start_layers, thread_count)
-        if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings[rows]):
+    def _check_probes(self, payload: Payload, start_layers: Layers, thread_count: int) -> None:
+        expected = self.embed_with_delta(self._probes, payload, start_layers, thread_count)
+        if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings):
             raise RefusalError(
                 Reason.PROBE_MISMATCH,
                 f"{mismatch_count} of {expected.size} probe embedding values differ from those of the submitted "
@@ -203,8 +190,7 @@ class Gates(DeltaAligner):
         measurements = replace(
             measurements, one_step_increase=one_step, five_step_increase=five_step, shrinkage=shrinkage
         )
-        if limits.review is not UNSET:
-            measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
+        measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
         weight = FULL_WEIGHT
         for subject, gate, increase in self._list_gated_values(measurements):
             if increase > gate.limit:
@@ -215,4 +201,11 @@ class Gates(DeltaAligner):
 
     def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
         """``scores`` are those of the fraction ``scale`` of the clipped delta."""
-        return Verdict(None, measurements)
+        # An increase is the second-order term less the gain, which is linear in the scale.
+        increase = (3 * (measurements.one_step_increase or 0) + (measurements.five_step_increase or 0)) // 4
+        effect = max(0, increase + (measurements.gain or 0) * REFERENCE_SCALE // scale)
+        weight, limit = measurements.weight, self._history.effect_limit
+        if limit and effect > limit.value:
+            weight = min(weight, max(1, FULL_WEIGHT * limit.value // effect))
+        measurements = replace(measurements, effect=effect, weight=weight)
+        return Verdict(None, measurements, self._effect_projection.compute_sketch(scores))

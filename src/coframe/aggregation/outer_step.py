@@ -1,10 +1,9 @@
-"""The rate and the weight decay that turn a round's weighted sum into its update."""
+"""The rate, the momentum and the weight decay that turn a round's weighted sum into its update."""
 
-from coframe.aggregation.update import OuterStep
+from coframe.aggregation.update import FACTOR_BITS, OuterStep
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig
 from coframe.protocol.rounds import RoundRecord
 
-FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
 _TYPICAL_WEIGHT = 160  # Of an honest delta.
 
 
@@ -21,4 +20,6 @@ def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: in
     if total_weight == 0:  # No delta was accepted.
         return OuterStep(0, 0, limits.update_bits)
     sum_factor = (rate * FULL_WEIGHT << limits.contribution_shift) // total_weight
-    return OuterStep(sum_factor, rate * limits.weight_decay >> 16, limits.update_bits)
+    # Momentum overshoots where a high rate does, so it rises from 0 as the rate's limit rises from 1 to 1.5.
+    momentum = (limits.momentum or 0) * min(2 * (rate_limit - Q16_ONE), Q16_ONE) >> 32 - FACTOR_BITS
+    return OuterStep(sum_factor, rate * limits.weight_decay >> 16, limits.update_bits, momentum)

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
@@ -10,9 +9,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.gates import describe_excess
+from coframe.aggregation.interfaces import AppliedRevision, FinishedRevision, References
 from coframe.aggregation.networks import borrow_network
 from coframe.aggregation.validation import (
+    HORIZON,
     Scores,
     compute_significant_increases,
     draw_validation_sample,
@@ -24,30 +24,13 @@ from coframe.model.data import Episodes
 from coframe.model.formats import ACTIVATION_BITS
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import FrameChange, RoundMetrics
+from coframe.protocol.gate_config import Q16_ONE, FrameChange, GateConfig, GateHistory, RoundMetrics
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundRecord
 
-
-class AppliedRevision(NamedTuple):
-    weights: NDArray[np.int32]
-    update_norm: int
-
-
-class FinishedRevision(NamedTuple):
-    weights: NDArray[np.int32]
-    metrics: RoundMetrics
-    skip: Refusal | None
-    is_new_best: bool
-
-
-class References(NamedTuple):
-    """What a result is compared with."""
-
-    base_weights: NDArray[np.int32]
-    best_weights: NDArray[np.int32]
-    base_embeddings: NDArray[np.int16]
-    episodes: Episodes  # The withheld ones if the pool has any, and otherwise the public ones.
+MAX_RATE_HALVING_COUNT = 3
+MAX_REVERT_COUNT = 8
+STALE_BEST_REVISION_COUNT = 16
 
 
 def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.int16]) -> FrameChange:
@@ -59,13 +42,11 @@ def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.i
 class ResultCheck:
     """The check of one round's result. Thread-safe. It does not retain the weights in ``references``."""
 
-    records_regression = True
-
     def __init__(
         self, config: PoolConfig, assets: PoolAssets, record: RoundRecord, seed: bytes, references: References
     ) -> None:
         self._model, self._limits, self._assets, self._record = config.model, config.gates, assets, record
-        self._base_embeddings = references.base_embeddings
+        self._base_embeddings, self._is_withheld = references.base_embeddings, config.withheld is not UNSET
         # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
         factor = config.gates.result_sample_factor or 2
         counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
@@ -94,9 +75,15 @@ class ResultCheck:
             latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
             to_base=_measure_frame_change(embeddings, self._base_embeddings),
             to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
-            regression=max(increases) if self.records_regression else UNSET,
+            regression=max(increases),
+            is_withheld=self._is_withheld or UNSET,
         )
         skip = self._check_regression(increases)
+        # No site can overfit a revision to withheld episodes, so only a pool without them releases its best one.
+        # Even that pool publishes no regression that is worse than predicting no change.
+        is_useless = skip is not None and max(ratios.one_step, ratios.five_step) >= Q16_ONE
+        if is_best_released(self._record.get_history()) and not self._is_withheld and not is_useless:
+            return FinishedRevision(weights, metrics, None, True)
         return FinishedRevision(weights, metrics, skip, skip is None and metrics.improves_on_best)
 
     def halve_harmful_update(
@@ -124,8 +111,16 @@ class ResultCheck:
         return update, finished
 
     def _count_independent_windows(self, episodes: Episodes) -> int | None:
-        """None treats every row of the sample as independent."""
-        return None
+        """Return how many rows of the sample count for the standard error. None stands for all.
+
+        A model step spans ``frame_stride`` frames, so that many consecutive windows are nearly equal. The wide
+        standard error prevents reverts for the noise of one recording, but hides slow overfitting. So it applies only
+        for STALE_BEST_REVISION_COUNT revisions after a new best one; see journal/version4-combining.md.
+        """
+        if self._record.get_base_age() - self._record.get_best_age() >= STALE_BEST_REVISION_COUNT:
+            return None
+        window_count: int = episodes.episode_count * (episodes.action_features.shape[1] - HORIZON + 1)
+        return max(1, window_count // self._assets.stem.frame_stride)
 
     def _compute_increases(self, scores: Scores) -> list[int]:
         """Return the increases over the best revision. Latent errors of two models cannot be paired."""
@@ -135,9 +130,36 @@ class ResultCheck:
         return [ratios.one_step - best.one_step, ratios.five_step - best.five_step]
 
     def _check_regression(self, increases: list[int]) -> Refusal | None:
-        limit = self._limits.regression_limit
-        for name, increase in zip(("1-step", "5-step"), increases, strict=True):
-            if increase > limit:
-                subject = f"the increase of the {name} validation ratio over revision {self._record.best_revision}"
-                return Refusal(Reason.REGRESSION, describe_excess(subject, increase, limit))
-        return None
+        """Every site reads the message, so it gives no figure of the withheld episodes."""
+        if max(increases) <= self._limits.regression_limit:
+            return None
+        message = f"the result is worse than revision {self._record.best_revision} by more than gates.regression_limit"
+        return Refusal(Reason.REGRESSION, message)
+
+
+def is_best_released(history: GateHistory) -> bool:
+    """Return whether the best revision has lost its status, so that the round's result replaces it.
+
+    A site that knows the validation episodes can overfit one revision to them, which no honest round can then match.
+    """
+    return (history.revert_count or 0) >= MAX_REVERT_COUNT
+
+
+def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
+    """Go back to the best revision, at half the rate, before the head is so much worse that rounds are skipped.
+
+    After MAX_REVERT_COUNT reverts, a pool without withheld episodes follows its results until one is no worse.
+    """
+    count = 0 if metrics.is_withheld else (history.revert_count or 0) + 1
+    if count > MAX_REVERT_COUNT:
+        has_ended = metrics.improves_on_best or count == 2 * MAX_REVERT_COUNT
+        return replace(history, reverts_to_best=False, revert_count=UNSET if has_ended else count)
+    if (metrics.regression or 0) > limits.regression_limit // 2:
+        halving_count = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT) if count < MAX_REVERT_COUNT else 0
+        return replace(history, reverts_to_best=True, rate_halving_count=halving_count, revert_count=count or UNSET)
+    return replace(
+        history,
+        reverts_to_best=False,
+        rate_halving_count=max(0, history.rate_halving_count - metrics.improves_on_best),
+        revert_count=UNSET if metrics.improves_on_best or metrics.is_withheld else history.revert_count,
+    )

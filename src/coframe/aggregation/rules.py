@@ -1,6 +1,5 @@
-"""The payload, the gates, the update and the review of each format version."""
+"""The type that selects the payload, the gates, the update and the review of a format version."""
 
-import dataclasses
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -9,22 +8,10 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation import payload, review
-from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
-from coframe.aggregation.block_update import BlockCodec
-from coframe.aggregation.gates import Gates
-from coframe.aggregation.huffman_update import HuffmanCodec
-from coframe.aggregation.outer_step import compute_outer_step
-from coframe.aggregation.result_check import ResultCheck
+from coframe.aggregation import payload
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.interfaces import DeltaGates, References, RevisionCheck
 from coframe.aggregation.update import OuterStep, UpdateCodec
-from coframe.aggregation.version3 import config as version3_config
-from coframe.aggregation.version3 import momentum
-from coframe.aggregation.version3 import review as version3_review
-from coframe.aggregation.version3.coalitions import penalize_coalition
-from coframe.aggregation.version3.gates import Version3Gates
-from coframe.aggregation.version3.result_check import Version3ResultCheck
-from coframe.aggregation.version4 import result_check as version4_result_check
-from coframe.aggregation.version4.weight_cap import compute_weight_cap
 from coframe.alignment import Rotation
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
@@ -47,13 +34,13 @@ class CombiningRules:
     choose_rounding_quarters: Callable[[ModelConfig, int], int | UnsetType]  # For an expected number of sites.
     convert_gates: Callable[[ModelConfig, GateConfig], GateConfig]  # From a configuration of version 2.
     withholds_episodes: bool
-    gates_type: type[Gates]
+    gates_type: Callable[[PoolConfig, PoolAssets, Weights, bytes, GateHistory], DeltaGates]
     # From the accepted weights and the quorum.
     compute_weight_cap: Callable[[Sequence[int], int], int] = lambda _weights, _quorum: FULL_WEIGHT
     compute_outer_step: Callable[[GateConfig, RoundRecord, int], OuterStep]
     has_momentum: bool  # Whether a round adds a part of the previous published update.
     update_codec: UpdateCodec
-    result_check_type: type[ResultCheck]
+    result_check_type: Callable[[PoolConfig, PoolAssets, RoundRecord, bytes, References], RevisionCheck]
     review_deltas: Callable[[GateConfig, GateHistory, Verdicts], RoundReview | UnsetType]
     penalize_coalition: Callable[[GateConfig, RoundReview, RoundMetrics | None], RoundReview]
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
@@ -93,39 +80,3 @@ class CombiningRules:
     ) -> RoundReview | UnsetType:
         """Return the review for the report."""
         return self.review_result(limits, self.review_deltas(limits, record.get_history(), verdicts), metrics)
-
-
-VERSION_2_COMBINING = CombiningRules(
-    get_probe_count=lambda _: PROBE_COUNT,
-    choose_rounding_quarters=lambda *_: UNSET,
-    convert_gates=lambda _, gates: gates,
-    withholds_episodes=False,
-    gates_type=Gates,
-    compute_outer_step=compute_outer_step,
-    has_momentum=False,
-    update_codec=BlockCodec(),
-    result_check_type=ResultCheck,
-    review_deltas=review.review_deltas,
-    penalize_coalition=lambda _limits, deltas_review, _metrics: deltas_review,
-    choose_remedy=review.choose_remedy,
-)
-VERSION_3_COMBINING = CombiningRules(
-    get_probe_count=version3_config.get_probe_count,
-    choose_rounding_quarters=version3_config.choose_rounding_quarters,
-    convert_gates=version3_config.convert_gates,
-    withholds_episodes=True,
-    gates_type=Version3Gates,
-    compute_outer_step=momentum.compute_outer_step,
-    has_momentum=True,
-    update_codec=HuffmanCodec(),
-    result_check_type=Version3ResultCheck,
-    review_deltas=version3_review.review_deltas,
-    penalize_coalition=penalize_coalition,
-    choose_remedy=version3_review.choose_remedy,
-)
-VERSION_4_COMBINING = dataclasses.replace(
-    VERSION_3_COMBINING,
-    compute_weight_cap=compute_weight_cap,
-    result_check_type=version4_result_check.Version4ResultCheck,
-    choose_remedy=version4_result_check.choose_remedy,
-)

@@ -19,6 +19,7 @@ from coframe.protocol.errors import IntegrityError
 # A power of two keeps BLAKE3 on its widest SIMD path, and a chunk's weights stay in the cache for the hash.
 CHUNK_LENGTH = 1 << 17
 CHUNK_PREFIX_SIZE = 4  # A chunk's size follows from this many of its first bytes.
+FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and the factors of the outer step.
 _CHUNKS_PER_PART = 10
 
 

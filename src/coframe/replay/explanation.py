@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.aggregation.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets, encode_withheld_episodes
+from coframe.aggregation.config import check_withheld_episodes
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
-from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource

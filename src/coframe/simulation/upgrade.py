@@ -5,9 +5,9 @@ import dataclasses
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PoolAssets, decode_assets, encode_assets
+from coframe.aggregation.config import convert_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.rules import Weights
-from coframe.aggregation.version3.config import convert_assets
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import convert_pool, upgrade_round_policy

@@ -3,7 +3,7 @@
 from coframe.formats import get_round_format
 from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import Q16_ONE, GateConfig, Measurements
+from coframe.protocol.gate_config import Q16_ONE, GateConfig, GateHistory, Measurements
 from coframe.protocol.rounds import Refusal
 from coframe.site.contributor import TrainingJob
 
@@ -13,7 +13,8 @@ WARNING_FRACTION = 0.75
 
 def predict_refusal(job: TrainingJob, payload: Bytes) -> Refusal | None:
     rules = get_round_format(job.config.version).combining
-    gates = rules.gates_type(job.config, job.assets, job.base_weights, derive_bytes("local gates", job.context))
+    seed = derive_bytes("local gates", job.context)
+    gates = rules.gates_type(job.config, job.assets, job.base_weights, seed, GateHistory())
     parsed = rules.parse_payload(job.config.model, payload, job.config.recipe)
     try:
         verdict = gates.check_delta(parsed, gates.compute_start_layers(parsed)).verdict

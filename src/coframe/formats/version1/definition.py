@@ -5,14 +5,13 @@ from functools import partial
 
 from msgspec import UNSET
 
-from coframe.aggregation.result_check import ResultCheck
-from coframe.aggregation.rules import VERSION_2_COMBINING
 from coframe.audit.scheme import AuditScheme
 from coframe.formats.config_checks import check_added_settings
 from coframe.formats.round_format import RoundFormat
 from coframe.formats.version1.sizes import compute_audit_bounds
 from coframe.formats.version1.verifier import verify_transcript
-from coframe.formats.version2 import VERSION_2
+from coframe.formats.version2 import VERSION_2, VERSION_2_COMBINING
+from coframe.formats.version2.result_check import ResultCheck
 from coframe.protocol.members import Standing
 from coframe.protocol.record_rules import VERSION_2_RECORDS
 from coframe.protocol.rounds import hash_commitment_list

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
-from coframe.aggregation.version3.config import check_withheld_episodes
+from coframe.aggregation.config import check_withheld_episodes
 from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade

@@ -1,10 +1,15 @@
-"""Format version 3, of release 0.3.0."""
+"""Format version 3, of release 0.3.0. The combining rules in this package are frozen."""
 
-from coframe.aggregation.rules import VERSION_3_COMBINING
-from coframe.aggregation.version3.config import check_gates
+from coframe.aggregation.config import check_gates, choose_rounding_quarters, convert_gates, get_probe_count
+from coframe.aggregation.huffman_update import HuffmanCodec
+from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import VERSION_3_AUDIT
 from coframe.formats.round_format import RoundFormat
 from coframe.formats.version2 import check_model
+from coframe.formats.version3 import momentum, review
+from coframe.formats.version3.coalitions import penalize_coalition
+from coframe.formats.version3.gates import Version3Gates
+from coframe.formats.version3.result_check import Version3ResultCheck
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import WARMUP_STEPS
 from coframe.protocol.pool_config import DEFAULT_QUORUM, DEFAULT_QUORUM_PERCENT, PoolConfig, RoundPolicy
@@ -21,6 +26,20 @@ def check_config(config: PoolConfig) -> None:
         )
 
 
+VERSION_3_COMBINING = CombiningRules(
+    get_probe_count=get_probe_count,
+    choose_rounding_quarters=choose_rounding_quarters,
+    convert_gates=convert_gates,
+    withholds_episodes=True,
+    gates_type=Version3Gates,
+    compute_outer_step=momentum.compute_outer_step,
+    has_momentum=True,
+    update_codec=HuffmanCodec(),
+    result_check_type=Version3ResultCheck,
+    review_deltas=review.review_deltas,
+    penalize_coalition=penalize_coalition,
+    choose_remedy=review.choose_remedy,
+)
 VERSION_3 = RoundFormat(
     version=3,
     allows_encoder=True,

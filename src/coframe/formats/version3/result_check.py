@@ -1,7 +1,8 @@
 """The check of a round's result in format version 3."""
 
-from coframe.aggregation.result_check import AppliedRevision, FinishedRevision, ResultCheck
+from coframe.aggregation.interfaces import AppliedRevision, FinishedRevision
 from coframe.aggregation.validation import HORIZON
+from coframe.formats.version2.result_check import ResultCheck
 from coframe.model.data import Episodes
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory

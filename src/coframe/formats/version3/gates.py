@@ -6,9 +6,9 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.deltas import AlignedDelta, Products
-from coframe.aggregation.gates import REFERENCE_SCALE, GatedValue, Gates
 from coframe.aggregation.sketches import EffectProjection
 from coframe.aggregation.validation import Scores
+from coframe.formats.version2.gates import REFERENCE_SCALE, GatedValue, Gates
 from coframe.protocol.gate_config import FULL_WEIGHT, GateHistory, GateMedians, IncreaseGate, Measurements
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Verdict

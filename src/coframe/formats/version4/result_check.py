@@ -3,11 +3,12 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation import review
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.result_check import AppliedRevision, FinishedRevision, References, ResultCheck
-from coframe.aggregation.version3 import review as version3_review
-from coframe.aggregation.version3.result_check import Version3ResultCheck
+from coframe.aggregation.interfaces import AppliedRevision, FinishedRevision, References
+from coframe.formats.version2 import review
+from coframe.formats.version2.result_check import ResultCheck
+from coframe.formats.version3 import review as version3_review
+from coframe.formats.version3.result_check import Version3ResultCheck
 from coframe.model.data import Episodes
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, GateHistory, RoundMetrics
 from coframe.protocol.pool_config import PoolConfig

@@ -14,9 +14,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation.review import MAX_MEDIAN_COSINE, compute_logarithm
 from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines
-from coframe.aggregation.version3.spectral_filter import Vector, filter_weights
+from coframe.formats.version2.review import MAX_MEDIAN_COSINE, compute_logarithm
+from coframe.formats.version3.spectral_filter import Vector, filter_weights
 from coframe.protocol.gate_config import (
     FULL_WEIGHT,
     MAX_COALITION_SHARE,

@@ -1,11 +1,17 @@
-"""Format version 2, of release 0.2.0."""
+"""Format version 2, of release 0.2.0. The combining rules in this package are frozen."""
 
 from msgspec import UNSET
 
-from coframe.aggregation.rules import VERSION_2_COMBINING
+from coframe.aggregation.assets import PROBE_COUNT
+from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import VERSION_2_AUDIT
 from coframe.formats.config_checks import check_added_settings
 from coframe.formats.round_format import RoundFormat
+from coframe.formats.version2 import review
+from coframe.formats.version2.block_update import BlockCodec
+from coframe.formats.version2.gates import Gates
+from coframe.formats.version2.outer_step import compute_outer_step
+from coframe.formats.version2.result_check import ResultCheck
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_2_RECORDS
@@ -27,6 +33,20 @@ def check_config(config: PoolConfig) -> None:
     check_added_settings(config, _ADDED_SETTINGS)
 
 
+VERSION_2_COMBINING = CombiningRules(
+    get_probe_count=lambda _: PROBE_COUNT,
+    choose_rounding_quarters=lambda *_: UNSET,
+    convert_gates=lambda _, gates: gates,
+    withholds_episodes=False,
+    gates_type=Gates,
+    compute_outer_step=compute_outer_step,
+    has_momentum=False,
+    update_codec=BlockCodec(),
+    result_check_type=ResultCheck,
+    review_deltas=review.review_deltas,
+    penalize_coalition=lambda _limits, deltas_review, _metrics: deltas_review,
+    choose_remedy=review.choose_remedy,
+)
 VERSION_2 = RoundFormat(
     version=2,
     check_config=check_config,

@@ -13,11 +13,11 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation import review
 from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines, stack_sketches
-from coframe.aggregation.version3.coalitions import OPPOSITIONS, compute_ramp, filter_effects, update_instability
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
-from coframe.aggregation.version3.spectral_filter import filter_weights
+from coframe.formats.version2 import review
+from coframe.formats.version3.coalitions import OPPOSITIONS, compute_ramp, filter_effects, update_instability
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.formats.version3.spectral_filter import filter_weights
 from coframe.protocol.gate_config import (
     FULL_WEIGHT,
     Q16_ONE,

@@ -1,4 +1,4 @@
-"""The probes, the gate configuration and the withheld episodes of format version 3."""
+"""The probes, the gate configuration and the withheld episodes that format versions 3 to 5 share."""
 
 import dataclasses
 

@@ -1,1 +1,0 @@
-"""What format version 3 changes in the gates, the outer step, the check of the result and the review."""

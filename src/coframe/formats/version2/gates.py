@@ -1,0 +1,209 @@
+"""The gates of format versions 1 and 2: everything that decides a delta's weight, apart from the audit."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.deltas import AlignedDelta, Products
+from coframe.aggregation.interfaces import DeltaGates, GatedDelta
+from coframe.aggregation.networks import DeltaLayers, Layers
+from coframe.aggregation.payload import Payload
+from coframe.aggregation.sketches import SketchProjection
+from coframe.aggregation.validation import MAX_RATIO, Scores, compute_gain, draw_validation_sample, measure_network
+from coframe.alignment.procrustes import (
+    ROTATION_BITS,
+    Alignment,
+    Rotation,
+    compute_mean_cosine,
+    compute_orthogonality_error,
+    multiply_q24,
+)
+from coframe.protocol.encoding import derive_bytes
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, IncreaseGate, Measurements
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Refusal, Verdict
+
+REFERENCE_SCALE = Q16_ONE // 4  # Validation increases are reported as if measured at this scale.
+FRAME_TOLERANCE = 1024  # Q24, about 6e-5: admits an orthogonal matrix that was computed in float32.
+
+
+class GatedValue(NamedTuple):
+    subject: str
+    gate: IncreaseGate
+    value: int
+
+
+def compute_weight(gate: IncreaseGate, increase: int) -> int:
+    """Return the weight for an ``increase`` within ``gate.limit``. It is at least 1, so weights never sum to zero."""
+    if increase <= gate.full_weight_limit:
+        return FULL_WEIGHT
+    if gate.is_reciprocal:
+        return max(1, FULL_WEIGHT * gate.halving_width // (gate.halving_width + increase - gate.full_weight_limit))
+    halving_count, remainder = divmod(increase - gate.full_weight_limit, gate.halving_width)
+    return max(1, (FULL_WEIGHT - FULL_WEIGHT * remainder // (2 * gate.halving_width)) >> halving_count)
+
+
+def describe_excess(subject: str, value: int, limit: int) -> str:
+    return f"{subject} is {value / Q16_ONE:.4f}, above the limit of {limit / Q16_ONE:.4f}"
+
+
+def check_frame(frame: Rotation) -> Refusal | None:
+    """Refuse a shear of any size: it would let a site choose 4,096 numbers that no audit covers."""
+    if (error := compute_orthogonality_error(frame)) <= FRAME_TOLERANCE:
+        return None
+    actual, limit = error / 2**ROTATION_BITS, FRAME_TOLERANCE / 2**ROTATION_BITS
+    return Refusal(Reason.INVALID_FRAME, f"the starting frame has orthogonality error {actual:.3g}, limit {limit:.3g}")
+
+
+class Gates(DeltaGates):
+    """The gates of format versions 1 and 2 for one set of base weights and one validation sample. Thread-safe."""
+
+    def __init__(
+        self,
+        config: PoolConfig,
+        assets: PoolAssets,
+        base_weights: NDArray[np.int32],
+        seed: bytes,
+        history: GateHistory | None = None,
+    ) -> None:
+        super().__init__(config, assets, base_weights)
+        self._limits, self._probes, self._seed = config.gates, assets.probes, seed
+        self._history = history or GateHistory()
+        self._sample = draw_validation_sample(
+            assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
+        )
+        self._projection = SketchProjection(config.model, seed)
+        with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
+            self._base_scores = measure_network(network, self._sample)
+
+    def get_scalar_references(self) -> tuple[object, ...]:
+        scores = self._base_scores
+        return self.base_squared_norm, scores.ratios, scores.latent_norm, scores.divisors
+
+    def check_delta(
+        self,
+        payload: Payload,
+        start_layers: Layers,
+        delta_id: bytes = b"",
+        participant: str = "",
+        thread_count: int = 1,
+    ) -> GatedDelta:
+        aligned = self._align_checked_delta(payload, start_layers, delta_id, thread_count)
+        layers = aligned.layers
+        if refusal := self._check_alignment(payload, aligned.alignment):
+            return GatedDelta(Verdict(refusal, self._measure_geometry(aligned, self.sum_products(aligned, {}))), layers)
+        verdict = self._validate_delta(aligned, delta_id, thread_count)
+        return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
+
+    def _align_checked_delta(
+        self, payload: Payload, start_layers: Layers, delta_id: bytes, thread_count: int
+    ) -> AlignedDelta:
+        """Check the range and the probes. Only version 2 has a ``checked_probe_count``."""
+        extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
+        if checked_count is UNSET:
+            self._check_probes(payload, start_layers, np.arange(len(self._probes)), thread_count)
+        aligned = self.measure_aligned_delta(payload, start_layers, extents)
+        if checked_count is not UNSET:
+            rows = self._select_probes(payload, aligned.alignment, checked_count, delta_id)
+            self._check_probes(payload, start_layers, rows, thread_count)
+        return aligned
+
+    def _compute_clip(self, norm: int) -> int:
+        return min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
+
+    def _measure_geometry(self, aligned: AlignedDelta, products: Products) -> Measurements:
+        """Return the measurements that need no validation."""
+        (rotation, residual), norm, clip = aligned.alignment, aligned.norm, self._compute_clip(aligned.norm)
+        # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
+        growth = self._normalize_product(products.outward, clip)
+        return Measurements(compute_mean_cosine(rotation), residual, norm, clip, growth=growth)
+
+    def _normalize_product(self, product: int, clip: int) -> int:
+        return min(MAX_RATIO, clip * product // max(self.base_squared_norm, 1))
+
+    def _list_gated_values(self, measured: Measurements) -> list[GatedValue]:
+        limits = self._limits
+        return [
+            GatedValue("the increase of the 1-step validation ratio", limits.one_step, measured.one_step_increase or 0),
+            GatedValue(
+                "the increase of the 5-step validation ratio", limits.five_step, measured.five_step_increase or 0
+            ),
+            GatedValue("the relative growth of the weights", limits.growth, measured.growth),
+            GatedValue("the relative shrinkage of the latents", limits.shrinkage, measured.shrinkage or 0),
+        ]
+
+    def _apply_history(self, verdict: Verdict, layers: DeltaLayers, penalty: int) -> Verdict:
+        """Weight an accepted delta by its gain and its site's penalty, and attach the sketch for the review."""
+        policy, measured = self._limits.review, verdict.measurements
+        if policy is UNSET or verdict.refusal or measured is None:
+            return verdict
+        reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
+        full_gain = max(1, self._history.typical_gain * policy.full_weight_gain // Q16_ONE)
+        minimum = policy.no_gain_weight if self._history.typical_gain else FULL_WEIGHT
+        gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
+        weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
+        measured = replace(measured, weight=max(1, weight), reputation=reputation)
+        sketch = self._projection.compute_sketch(layers)
+        return Verdict(None, measured, sketch + (verdict.sketch or b""))
+
+    def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
+        """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret."""
+        errors = np.square(multiply_q24(payload.probe_embeddings, alignment.rotation) - self.base_embeddings).sum(
+            axis=1
+        )
+        largest, others = np.split(np.argsort(-errors, kind="stable"), [count // 3])
+        draws = np.frombuffer(derive_bytes("checked probes", self._seed, delta_id, length=8 * len(others)), "<u8")
+        return np.concatenate([largest, others[np.argsort(draws, kind="stable")[: count - len(largest)]]])
+
+    def _check_probes(self, payload: Payload, start_layers: Layers, rows: NDArray[np.intp], thread_count: int) -> None:
+        expected = self.embed_with_delta(self._probes[rows], payload, start_layers, thread_count)
+        if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings[rows]):
+            raise RefusalError(
+                Reason.PROBE_MISMATCH,
+                f"{mismatch_count} of {expected.size} probe embedding values differ from those of the submitted "
+                "weights, limit 0",
+            )
+
+    def _check_alignment(self, payload: Payload, alignment: Alignment) -> Refusal | None:
+        if alignment.residual > self._limits.residual_limit:
+            message = describe_excess("the alignment residual", alignment.residual, self._limits.residual_limit)
+            return Refusal(Reason.RESIDUAL_LIMIT, message)
+        return check_frame(payload.frame)
+
+    def _validate_delta(self, aligned: AlignedDelta, delta_id: bytes, thread_count: int) -> Verdict:
+        limits = self._limits
+        # With a known scale, a coalition could make its delta harmless up to that scale and harmful beyond it.
+        draw = int.from_bytes(derive_bytes("validation scale", self._seed, delta_id, length=8), "little")
+        scale = limits.min_validation_scale + draw % (limits.max_validation_scale - limits.min_validation_scale + 1)
+        clipped_scale = self._compute_clip(aligned.norm) * scale >> 16
+        with self.borrow_scaled_network(aligned.layers, clipped_scale, thread_count) as network:
+            code_products = network.record_code_products()
+            scores, base = measure_network(network, self._sample), self._base_scores
+        measurements = self._measure_geometry(aligned, self.sum_products(aligned, code_products))
+        # An honest delta's increase grows with the square of the scale.
+        one_step = (scores.ratios.one_step - base.ratios.one_step) * REFERENCE_SCALE**2 // scale**2
+        five_step = (scores.ratios.five_step - base.ratios.five_step) * REFERENCE_SCALE**2 // scale**2
+        # Shrinking the latent would collapse it unseen, and offset growth in directions that the model ignores.
+        lost_norm = base.latent_norm - scores.latent_norm
+        shrinkage = max(-MAX_RATIO, lost_norm * Q16_ONE * REFERENCE_SCALE // (max(base.latent_norm, 1) * scale))
+        measurements = replace(
+            measurements, one_step_increase=one_step, five_step_increase=five_step, shrinkage=shrinkage
+        )
+        if limits.review is not UNSET:
+            measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
+        weight = FULL_WEIGHT
+        for subject, gate, increase in self._list_gated_values(measurements):
+            if increase > gate.limit:
+                message = describe_excess(subject, increase, gate.limit)
+                return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)
+            weight = min(weight, compute_weight(gate, increase))
+        return self._accept_delta(replace(measurements, weight=weight), scores, scale)
+
+    def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
+        """``scores`` are those of the fraction ``scale`` of the clipped delta."""
+        return Verdict(None, measurements)
