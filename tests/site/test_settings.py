@@ -90,7 +90,6 @@ def test_tilde_is_the_home_directory(tmp_path, monkeypatch):
     ("configured", "no_proxy", "expected"),
     [
         (None, "", "http://from-environment:3128"),
-        (None, ".pool.example", None),
         ("", "", None),
         ("from-file:8080", ".pool.example", "http://from-file:8080"),
     ],

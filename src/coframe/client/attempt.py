@@ -61,7 +61,7 @@ class ClientState:
     def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
         self.credentials = credentials
         self.options = options
-        self.monitor = options.monitor or NodeMonitor(credentials.identity, options.proxy)
+        self.monitor = options.monitor or NodeMonitor(credentials.identity, options.proxy, options.no_proxy)
         self.node_release: str | None = None  # As the latest reply reports it.
         self.idle_timeout_s = MAX_IDLE_S
         self.on_start_check: Callable[[str], None] | None = None  # Gets the ID of each check that a reply names.
@@ -75,8 +75,9 @@ class ClientState:
 
     def get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
+            options = self.options
             self._session = create_session(
-                self.credentials.identity, self.options.proxy, self.options.link.max_unsent_bytes
+                self.credentials.identity, options.proxy, options.no_proxy, options.link.max_unsent_bytes
             )
         return self._session
 

@@ -9,10 +9,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
 from functools import cache, partial
+from typing import Any
 
 import aiohttp
 from aiohttp.connector import Connection
+from yarl import URL
 
+from coframe.client.no_proxy import is_exempt_from_proxy
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.congestion import replace_bbr
@@ -65,11 +68,18 @@ def _create_socket(max_unsent_bytes: int | None, address: aiohttp.AddrInfoType) 
 
 
 def create_session(
-    identity: PoolIdentity, proxy: str | None, max_unsent_bytes: int | None = None
+    identity: PoolIdentity, proxy: str | None, no_proxy: str = "", max_unsent_bytes: int | None = None
 ) -> aiohttp.ClientSession:
     """Return a session with no timeout and no connection limit; its callers detect stalls themselves."""
     context = True if identity.ca_certificate is None else _create_ssl_context(identity.ca_certificate)
     socket_factory = partial(_create_socket, max_unsent_bytes)
+
+    class NodeRequest(aiohttp.ClientRequest):
+        def __init__(self, method: str, url: URL, **options: Any) -> None:
+            if is_exempt_from_proxy(str(url), no_proxy):
+                options["proxy"] = None
+            super().__init__(method, url, **options)
+
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=60, socket_factory=socket_factory),
         timeout=aiohttp.ClientTimeout(total=None),
@@ -79,5 +89,6 @@ def create_session(
         cookie_jar=aiohttp.DummyCookieJar(),
         read_bufsize=READ_BUFFER_BYTES,
         proxy=proxy,
+        request_class=NodeRequest,
         response_class=_ObservedResponse,
     )

@@ -9,10 +9,12 @@ import msgspec
 
 from coframe.client.connection import ClientOptions
 from coframe.client.link import Link
+from coframe.client.no_proxy import is_exempt_from_proxy
 from coframe.protocol.config_files import ConfigError, convert_config, read_toml
 from coframe.protocol.members import PoolIdentity
 
 SETTINGS_FILE_NAME = "site.toml"
+LOOPBACK_HOSTS = "localhost,127.0.0.1,::1"  # A proxy from the environment would reach its own machine instead.
 
 PositiveNumber = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
 
@@ -34,27 +36,24 @@ def build_client_options(
     network: NetworkSettings, identity: PoolIdentity, retry_timeout_s: float | None
 ) -> ClientOptions:
     link = Link(network.upload_mbit_s, network.download_mbit_s)
-    return ClientOptions(retry_timeout_s, _select_proxy(network.proxy, identity), link)
-
-
-def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
-    proxy = configured
+    proxy, no_proxy = network.proxy, ""
     if proxy is None:
-        node = urlsplit(identity.node_urls[0])
-        if node.hostname in ("localhost", "127.0.0.1", "::1") or urllib.request.proxy_bypass(node.netloc):
-            return None
-        proxy = urllib.request.getproxies().get(node.scheme)
+        variables = urllib.request.getproxies()
+        proxy, no_proxy = variables.get(urlsplit(identity.node_urls[0]).scheme), variables.get("no", "").strip()
+        no_proxy = no_proxy if no_proxy == "*" else f"{no_proxy},{LOOPBACK_HOSTS}"
     if not proxy:
-        return None
+        return ClientOptions(retry_timeout_s, None, link)
     proxy = proxy if "://" in proxy else f"http://{proxy}"
-    _check_proxy_url(proxy)
-    if identity.ca_certificate is not None and urlsplit(proxy).scheme == "https":
-        # aiohttp would verify the proxy's certificate against the pool's CA.
-        raise ConfigError("the proxy URL has scheme 'https', expected 'http'; the tunnel to the nodes has its own TLS")
-    return proxy
+    try:
+        _check_proxy_url(proxy, identity)
+    except ConfigError:
+        if not all(is_exempt_from_proxy(url, no_proxy) for url in identity.node_urls):
+            raise
+        proxy = None  # It serves other programs, such as those that speak SOCKS.
+    return ClientOptions(retry_timeout_s, proxy, link, no_proxy=no_proxy)
 
 
-def _check_proxy_url(proxy: str) -> None:
+def _check_proxy_url(proxy: str, identity: PoolIdentity) -> None:
     """The messages omit the URL, which may hold a password."""
     try:
         url = urlsplit(proxy)
@@ -65,6 +64,9 @@ def _check_proxy_url(proxy: str) -> None:
         raise ConfigError("the proxy URL has an invalid host or port; percent-encode any / ? or # in its password")
     if url.scheme not in ("http", "https"):
         raise ConfigError(f"the proxy URL has scheme {url.scheme!r}, expected 'http' or 'https'")
+    if identity.ca_certificate is not None and url.scheme == "https":
+        # aiohttp would verify the proxy's certificate against the pool's CA.
+        raise ConfigError("the proxy URL has scheme 'https', expected 'http'; the tunnel to the nodes has its own TLS")
     user_info = unquote(url.netloc.rpartition("@")[0], errors="ignore")
     if "\\" in url.netloc or ":" in unquote(url.username or "") or any(ord(character) > 255 for character in user_info):
         raise ConfigError(

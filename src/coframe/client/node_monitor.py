@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import aiohttp
 
@@ -36,9 +37,8 @@ class _NodeState:
 class NodeMonitor:
     """Clients of one pool in one event loop can share a monitor, and then share its probes and conclusions."""
 
-    def __init__(self, identity: PoolIdentity, proxy: str | None = None) -> None:
-        self._identity = identity
-        self._proxy = proxy
+    def __init__(self, identity: PoolIdentity, proxy: str | None = None, no_proxy: str = "") -> None:
+        self._create_session = partial(create_session, identity, proxy, no_proxy)
         self._session: aiohttp.ClientSession | None = None
         self._nodes = [_NodeState(url) for url in identity.node_urls]
         self._node_count = len(self._nodes)
@@ -143,7 +143,7 @@ class NodeMonitor:
 
     async def _send_probe(self, node_index: int) -> bool:
         if self._session is None:
-            self._session = create_session(self._identity, self._proxy)
+            self._session = self._create_session()
         node = self._nodes[node_index]
         url = node.url + PROBE_TARGET
         try:

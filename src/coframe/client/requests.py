@@ -41,6 +41,7 @@ class ClientOptions:
     monitor: NodeMonitor | None = None  # A shared monitor, which its creator closes.
     middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
     outage_advice: str | None = None  # Logged with the causes while no node is available.
+    no_proxy: str = ""  # The nodes that are reached without ``proxy``, in the syntax of NO_PROXY.
 
 
 @dataclass(frozen=True)

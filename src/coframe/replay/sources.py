@@ -38,7 +38,8 @@ BlobSource = BundleSource | PoolSource
 
 def describe_pool_source(client: PoolClient, download_mbit_s: float | None) -> PoolSource:
     credentials, options = client.credentials.with_node_urls(client.connection.node_urls), client.connection.options
-    network = NetworkSettings(options.proxy or "", download_mbit_s=download_mbit_s)
+    # Only a proxy from the environment has exemptions, and the workers inherit the environment.
+    network = NetworkSettings(None if options.no_proxy else options.proxy or "", download_mbit_s=download_mbit_s)
     return PoolSource(credentials.identity, credentials.name, credentials.key.seed, network, options.retry_timeout_s)
 
 
