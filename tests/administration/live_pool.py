@@ -22,7 +22,7 @@ from coframe.client.credentials import Credentials, load_credentials
 from coframe.client.transport import PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
-from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, ReviewPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
@@ -59,9 +59,7 @@ class WrongRootContributor(Contributor):
         return Contribution(super().build_contribution(job).payload, "11" * 32)
 
 
-def create_definition(
-    local_steps: int, quorum: int, format_version: RoundVersion = DEFAULT_FORMAT_VERSION
-) -> PoolDefinition:
+def create_definition(local_steps: int, quorum: int, format_version: RoundVersion = FORMAT_VERSION) -> PoolDefinition:
     return create_pool_definition(
         MODEL_PRESETS["small"],
         Recipe(local_steps),

@@ -46,7 +46,7 @@ pytestmark = pytest.mark.xdist_group("delta_access")
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
     """Three sites, and three rounds, of which the second has open deltas."""
-    with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(20, 2, format_version=3)) as pool:
+    with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(20, 2)) as pool:
         for name in "abc":
             pool.add_site(name)
             pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
@@ -340,7 +340,7 @@ def test_site_replay_fails_if_the_pool_lacks_a_round_that_the_site_knows(
 
 
 def test_site_replay_names_an_aborted_round(tmp_path: Path) -> None:
-    with start_pool(tmp_path, create_definition(20, 1, format_version=3)) as pool:
+    with start_pool(tmp_path, create_definition(20, 1)) as pool:
         directory = pool.add_site("a")
         pool.open_round()
         pool.run_command("abort")

@@ -17,13 +17,13 @@ from coframe.protocol.releases import RELEASE_HEADER
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 
 
-@pytest.mark.parametrize("releases", [(None, None, "0.4.0"), (None, "0.3.0", "0.3.0"), ("0.3.0", "0.3.0", "0.3.0")])
+@pytest.mark.parametrize("releases", [("0.5.0", "0.5.0", "0.5.1"), ("0.6.0", "0.5.0", "0.5.0"), ("0.5.0",) * 3])
 async def test_a_change_of_the_nodes_needs_equal_releases(tmp_path, releases):
     credentials = create_pool(tmp_path / "pool", build_untrained_definition(), 3, tls=False)
     node_set, methods, is_mixed = read_node_set(tmp_path / "pool" / "node-0"), [], len(set(releases)) > 1
 
     def create_server(release: str | None) -> TestServer:
-        """Return a node that accepts every request, as those of earlier releases do."""
+        """Return a node that accepts every request."""
 
         async def handle_request(request: web.Request) -> web.Response:
             methods.append(request.method)

@@ -25,7 +25,7 @@ pytestmark = pytest.mark.xdist_group("open_reports")
 @pytest.fixture(scope="module")
 def pool_and_report(tmp_path_factory, fixed_secrets):
     """A site fails its audit in the restricted round 1, and takes no part in the open round 2."""
-    with start_pool(tmp_path_factory.mktemp("open_reports"), create_definition(20, 2, format_version=4)) as pool:
+    with start_pool(tmp_path_factory.mktemp("open_reports"), create_definition(20, 2)) as pool:
         for name in ("a", "b", "private-site"):
             pool.add_site(name)
             pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
@@ -110,7 +110,7 @@ def test_replay_lists_the_deltas_of_an_open_round_that_the_nodes_failed_to_evalu
 
 def test_site_replays_the_round_after_an_open_round_with_a_deleted_delta(tmp_path, fixed_secrets, monkeypatch):
     monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
-    with start_pool(tmp_path, create_definition(20, 2, format_version=4)) as pool:
+    with start_pool(tmp_path, create_definition(20, 2)) as pool:
         for name in ("a", "b", "c"):
             pool.add_site(name)
             pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))

@@ -16,10 +16,6 @@ from tests.administration.live_pool import LivePool, create_definition, invoke_c
 
 pytestmark = [pytest.mark.xdist_group("pending_revert"), pytest.mark.usefixtures("fixed_secrets")]
 
-VERSION_3_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="replay of format version 3 requires the state that the revert left"
-)
-
 
 def abort_next_round(pool: LivePool) -> None:
     pool.open_round()
@@ -27,14 +23,12 @@ def abort_next_round(pool: LivePool) -> None:
 
 
 @pytest.fixture(scope="module")
-def pool(
-    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None
-) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
     """Only rounds 1 and 2 publish, and leave revision 1 as the best. 4 to 6 revert to revision 2, and 7 to the genesis.
 
     Rounds 3, 4 and 6 are regressions, and 5, 7 and 8 are aborted.
     """
-    definition = create_definition(local_steps=20, quorum=1, format_version=request.param)
+    definition = create_definition(local_steps=20, quorum=1)
     gates = replace(remove_gate_limits(definition.config.gates), max_halving_count=0)
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
     with start_pool(tmp_path_factory.mktemp("pending_revert"), definition) as pool:
@@ -62,27 +56,23 @@ def reports(pool: LivePool) -> dict[int, RoundReport]:
     return {result.message.round_number: bundle.read_report(result.message) for result in bundle.results}
 
 
-@pytest.mark.parametrize("pool", [3, 4], indirect=True)
 def test_regressions_of_a_pending_revert_halve_the_rate(reports: dict[int, RoundReport]) -> None:
     assert [reports[number].skip.reason for number in (3, 4, 6)] == [Reason.REGRESSION] * 3
     assert [reports[number].record.history.rate_halving_count for number in range(4, 8)] == [0, 1, 1, 0]
     assert reports[6].metrics.update_norm == pytest.approx(reports[4].metrics.update_norm / 2, rel=0.1)
 
 
-@pytest.mark.parametrize("pool", [pytest.param(3, marks=VERSION_3_FAILURE), 4], indirect=True)
 def test_cancellation_restores_the_best_revision_and_the_history(reports: dict[int, RoundReport]) -> None:
     record = reports[8].record
     assert (record.base_revision, record.best_revision, reports[3].best_revision) == (1, 1, 1)
     assert record.history == reports[3].review.history
 
 
-@pytest.mark.parametrize("pool", [3, 4], indirect=True)
 def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:
     for directory in (pool.admin_directory, *(pool.directory / "members").iterdir()):
         assert json.loads(invoke_command("replay", "--credentials", directory, "--json"))["head_revision"] == 2
 
 
-@pytest.mark.parametrize("pool", [4], indirect=True)
 @pytest.mark.parametrize("round_number", [6, 8])
 def test_record_that_resets_the_rate_fails(pool: LivePool, round_number: int) -> None:
     forgery = Forgery(pool, round_number)

@@ -21,7 +21,7 @@ pytestmark = pytest.mark.usefixtures("fixed_secrets")
 
 
 def test_round_with_a_damped_delta_publishes_capped_weights_and_replays(tmp_path: Path) -> None:
-    definition = create_definition(local_steps=500, quorum=3, format_version=4)
+    definition = create_definition(local_steps=500, quorum=3)
     gate = IncreaseGate(Q16_ONE // 100, Q16_ONE // 200)
     gates = replace(remove_gate_limits(definition.config.gates), one_step=gate)
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))

@@ -79,7 +79,9 @@ REVERTED_FIXES = {
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
             # The clock also stops until a majority can serve and store, which has the same effect in this scenario.
             Edit(
-                RoundClock, "_observe_peers", {" if heartbeat.can_serve": "", "len(serving) >= peers.majority": "True"}
+                RoundClock,
+                "_observe_peers",
+                {" if heartbeat.has_api_worker": "", "len(serving) >= peers.majority": "True"},
             ),
             Edit(RoundClock, "_count_storage_outage", {" <= len(writing - failing)": ""}),
         ],

@@ -144,7 +144,7 @@ def draw_scenario(seed: int) -> Scenario:
         profile,
         node_count,
         api_worker_count=generator.choices([1, 2], [4, 1])[0],
-        format_version=generator.choice([2, 3, FORMAT_VERSION]),
+        format_version=generator.choice(3 * [FORMAT_VERSION]),  # The draw keeps the faults of each seed.
         policy=policy,
         behaviors=tuple(behaviors),
         faults=_draw_faults(generator, PROFILES[profile], node_count),

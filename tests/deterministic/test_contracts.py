@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.admin.ports import allocate_loopback_address
-from coframe.node.control import ControlClient, MissingEndpointError, serve_control
+from coframe.node.control import ControlClient, serve_control
 from coframe.node.http_buffers import receive_buffer, send_buffer
 from coframe.node.settings import NodeSettings
 from coframe.protocol.blobs import BlobKind
@@ -177,7 +177,7 @@ async def test_errors_keep_their_types(port):
     for name, error_type in ("integrity", IntegrityError), ("unavailable", UnavailableError):
         with pytest.raises(error_type, match="the cause"):
             await port.client.call(0, f"/fail/{name}", bool)
-    with pytest.raises(MissingEndpointError):
+    with pytest.raises(UnavailableError):
         await port.client.call(0, "/absent", bool)
 
 

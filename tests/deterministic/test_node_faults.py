@@ -59,7 +59,7 @@ def create_fault(name: str, trigger: str, duration_s: float, delay_s: float = 0.
 CASES = {
     "hung_api_workers_of_a_majority": Case(
         create_fault("pause_api_workers", "slot_saved", 45, has_majority=True),
-        Edit(RoundClock, "_observe_peers", {" if heartbeat.can_serve": ""}),
+        Edit(RoundClock, "_observe_peers", {" if heartbeat.has_api_worker": ""}),
     ),
     "full_disks_of_a_majority": Case(
         create_fault("fill_disk", "state_open", 60, has_majority=True),
@@ -73,7 +73,7 @@ CASES = {
     ),
     "restart_that_forgets_credits": Case(
         create_fault("kill_node", "slot_pinned", 0.5, delay_s=9.5),
-        Edit(RoundClock, "_observe_peers", {"item.upload_credit_ms or 0": "0"}),
+        Edit(RoundClock, "_observe_peers", {"item.upload_credit_ms": "0"}),
         site_count=1,
         payload_upload_s=SLOW_UPLOAD_S,
     ),
@@ -168,7 +168,7 @@ def measure_deadline_shift_after_restart(seed: int) -> float:
 @pytest.mark.parametrize("seed", SEEDS)
 def test_restarted_node_forgets_a_stall_only_if_the_fix_is_reverted(seed):
     assert measure_deadline_shift_after_restart(seed) >= STALL_S - REPORT_LIFETIME_S - 1
-    with replace_attributes(compile_edits([Edit(RoundClock, "_observe_peers", {"item.stall_ms or 0": "0"})])):
+    with replace_attributes(compile_edits([Edit(RoundClock, "_observe_peers", {"item.stall_ms": "0"})])):
         assert measure_deadline_shift_after_restart(seed) < STALL_S / 2
 
 

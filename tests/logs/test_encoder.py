@@ -162,8 +162,8 @@ def test_pool_init_names_what_is_wrong_with_the_encoder(tmp_path):
     )
     for text, error_type, message in (
         ("", ConfigError, "encoder is set, but public_logs is not"),
-        ("public_logs = 'logs'\nformat_version = 2", ConfigError, "format version 2 has only the pixel stem"),
-        ("public_logs = 'logs'\nformat_version = 3", EncoderError, r"encoder\.onnx: the encoder is not an ONNX model"),
+        ("public_logs = 'logs'\nformat_version = 2", ConfigError, "creates only pools of version 5"),
+        ("public_logs = 'logs'", EncoderError, r"encoder\.onnx: the encoder is not an ONNX model"),
     ):
         config_path.write_text(text)
         with pytest.raises(error_type, match=message):
@@ -192,7 +192,7 @@ async def test_pool_with_an_encoder_trains_replays_and_exports_after_a_restore(t
     write_logs(tmp_path / "public", range(32))
     write_logs(tmp_path / "validation", range(50, 54))
     write_logs(tmp_path / "logs/north", range(100, 124))
-    (tmp_path / "pool.toml").write_text(f"format_version = 3\n{POOL_CONFIGURATION}")
+    (tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     options = "--encoder", tmp_path / "encoder.onnx", "--validation-logs", tmp_path / "validation", "--quorum", 1
     await run_command("pool", "init", tmp_path / "pool", "--config", tmp_path / "pool.toml", *options)
     (tmp_path / "encoder.onnx").unlink()

@@ -22,7 +22,7 @@ from tests.site.test_commands import run_command
 async def test_replaced_episodes_stay_withheld_and_replay_after_a_restore(tmp_path):
     write_logs(tmp_path / "public", range(32))
     write_logs(tmp_path / "logs/north", range(100, 124))
-    (tmp_path / "pool.toml").write_text(f"format_version = 3\n{POOL_CONFIGURATION}")
+    (tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     options = "--config", tmp_path / "pool.toml", "--quorum", 1
     await run_command("pool", "init", tmp_path / "pool", *options)
     credentials, administrator = ("--credentials", tmp_path / "pool/admin"), load_credentials(tmp_path / "pool/admin")

@@ -7,7 +7,6 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from coframe.node.control import MissingEndpointError
 from coframe.node.health.durability import assess_durability
 from coframe.node.health.links import BrokenLink, LinkReport, fetch_broken_links, probe_links
 from coframe.protocol.errors import UnavailableError
@@ -71,15 +70,7 @@ async def test_probe_names_each_unreachable_port(tmp_path, has_tls):
             assert await probe_links(runtime, {1, 2, 4, 5, 6}) == LinkReport(expected)
 
 
-async def test_links_of_a_silent_node_count_as_broken_and_those_of_an_earlier_release_do_not():
-    replies = [MissingEndpointError("no endpoint"), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
+async def test_links_of_a_silent_node_count_as_broken():
+    replies = [LinkReport(()), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
     links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), build_nodes(3))
     assert links == [BrokenLink(1, 0, None), BrokenLink(1, 2, None), BrokenLink(2, 0, 2380)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of 0.3.0 or older does not probe its links")
-async def test_cut_link_between_two_nodes_of_an_earlier_release_lowers_the_margin():
-    """The etcd port between nodes 1 and 2 is cut. Node 0 reaches both."""
-    replies = [LinkReport(()), MissingEndpointError("no endpoint"), MissingEndpointError("no endpoint")]
-    links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), nodes := build_nodes(3))
-    assert assess_durability(nodes, 0, 1, None, links).tolerated_failure_count == 0

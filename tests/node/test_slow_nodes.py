@@ -1,7 +1,6 @@
 """How nodes agree that one of them is slow, and how its work moves to the others."""
 
 import asyncio
-import json
 import os
 from types import SimpleNamespace
 
@@ -11,8 +10,7 @@ from coframe.node.balancing import compute_excess_counts
 from coframe.node.rounds import peers
 from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
-from coframe.node.transfers import TransferReport, UploadQueues
-from coframe.protocol.encoding import encode_message
+from coframe.node.transfers import UploadQueues, WorkerReport
 from coframe.protocol.rounds import Verdict
 from coframe.storage.blobs.health import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
@@ -57,31 +55,9 @@ def test_backlog_is_shared_by_speed(payload_counts, pending_counts, verdict_coun
 def test_payload_counts_add_up_over_the_workers_and_expire():
     queues = UploadQueues()
     for node_index, worker_index in ((0, 0), (0, 1), (2, 0)):
-        queues.record_report(TransferReport(node_index, worker_index, {}, 5, False), now=0)
+        queues.record_report(WorkerReport(node_index, worker_index, {}, 5, False), now=0)
     assert queues.count_payloads(range(2), now=0) == {0: 10, 1: 0}
     assert queues.count_payloads(range(2), now=60) == {0: 0, 1: 0}
-
-
-def test_heartbeat_for_an_earlier_release_has_only_the_fields_that_it_accepts():
-    progress = peers.NodeProgress(1, 2, stall_ms=3, upload_credit_ms=4)
-    heartbeat = Heartbeat(
-        True,
-        False,
-        True,
-        progress=progress,
-        has_api_worker=True,
-        reaches_peer_ports=True,
-        max_round_age=(1, 5),
-        monotonic_ms=6,
-    )
-    fields = json.loads(encode_message(heartbeat.remove_optional_fields()))
-    assert sorted(fields.pop("progress")) == [
-        "contributor_count",
-        "failed_participants",
-        "round_number",
-        "round_time_ms",
-    ]
-    assert " ".join(fields) == "has_capacity is_available is_publishing is_stalled lagging_nodes reachable_nodes"
 
 
 @pytest.mark.parametrize(("stalled_nodes", "expected"), [({1}, {1}), ({1, 2}, set())])

@@ -13,8 +13,6 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.api import request_waits
 from coframe.node.api.request_waits import IntervalUnion, RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
-from coframe.node.control import MissingEndpointError
-from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, WorkerReport
 from coframe.protocol.errors import UnavailableError
 
 VIEW = SimpleNamespace(is_stalled=False, state=SimpleNamespace(round_number=1))
@@ -64,15 +62,3 @@ def test_latency_of_a_healthy_node_does_not_add_up_in_a_long_request(monkeypatch
         waits.add_interval(clock.now_s - wait_s, clock.now_s)
         credited_s += sum(end - start for start, end in waits.take_intervals(0.25))
     assert credited_s == pytest.approx(expected_s)
-
-
-async def test_node_of_an_earlier_release_gets_the_report_that_it_can_decode():
-    class EarlierControl(RecordingControl):
-        def open_reply(self, node_index, path, report):
-            if path != TRANSFER_PATH:
-                raise MissingEndpointError(path)
-            return super().open_reply(node_index, path, report)
-
-    control = EarlierControl()
-    ReportSender(control).send_report(WorkerReport(0, 1, {"site": 5}, 2, True, True, "run", 7), [0])
-    assert await asyncio.wait_for(control.reports.get(), 10) == TransferReport(0, 1, {"site": 5}, 2, True, True)

@@ -17,6 +17,7 @@ RELEASE_COMMITS = {
     "0.1.0": "8aef05b32d442d4ac768891e88d38cbba8122b50",
     "0.2.0": "6a3b26606ecef89574da2bd929bbadc1de233be6",
     "0.3.0": "999c44575f15f72561e01163684b049b9f3d7546",
+    "0.4.0": "90d45c9252541426e759db81dd8a80158e086825",
 }
 REPOSITORY = Path(__file__).parents[2]
 

@@ -29,7 +29,7 @@ _SITE_PROGRAM = """
 import asyncio, pathlib, sys
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.client.credentials import load_credentials
+from coframe.site.credentials import load_credentials
 
 async def answer_audit(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:

@@ -362,7 +362,7 @@ import asyncio, pathlib, sys
 from coframe.protocol.errors import RefusalError
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.client.credentials import load_credentials
+from coframe.site.credentials import load_credentials
 
 async def run_rounds(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:

@@ -3,6 +3,7 @@
 import h5py
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
@@ -10,12 +11,10 @@ from coframe.client.credentials import Credentials, save_credentials
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.protocol.audit_policy import MINIMAL_AUDIT_POLICY
-from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import PoolIdentity, Roster
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.signatures import SigningKey
+from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
@@ -40,16 +39,8 @@ def pool_assets():
 @pytest.fixture
 def pool(pool_assets):
     assets = encode_assets(pool_assets)
-    assets_blob = describe_blob(BlobKind.RECORD, 0, assets)
-    config = PoolConfig(
-        MODEL,
-        Recipe(local_steps=4, delta_encoding="compact"),
-        QUICK_AUDIT,
-        GateConfig(),
-        RoundPolicy(1),
-        assets_blob,
-        version=2,
-    )
+    config = create_open_config(MODEL, Recipe(local_steps=4), assets)
+    config = replace(config, audit=QUICK_AUDIT)
     return MockPool(config, assets, initialize_weights(MODEL, 1), Roster({SITE_NAME: SITE_KEY.public_key}))
 
 

@@ -267,7 +267,6 @@ def test_first_sample_draws_on_the_required_transitions_and_long_recipes_require
 async def test_node_urls_of_a_signed_record_are_adopted_and_stored(pool, nodes, site_directory, has_known_url):
     save_node_urls(site_directory, (nodes[0].url,))
     node_urls = (nodes[1].url, nodes[0 if has_known_url else 2].url)
-    pool.config = replace(pool.config, version=2)
     pool.records[-1] = replace(pool.open_round(), node_urls=node_urls)
     agent = start_agent(site_directory)
     await wait_until(lambda: pool.is_audited(1) or agent.done())

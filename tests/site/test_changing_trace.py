@@ -12,9 +12,8 @@ from coframe.audit import commitment
 from coframe.audit.base_responder import BaseResponder
 from coframe.audit.trace_directory import DisclosureError
 from coframe.audit.transcript import AuditError
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import IntegrityError
-from coframe.simulation.genesis import create_open_config
 from coframe.site.work_directory import get_work_directory
 from tests.site.test_damaged_round_files import invert_low_bits, resume_audit
 from tests.site.test_damaged_trace import flip_bit, open_site
@@ -22,15 +21,6 @@ from tests.site.test_local_faults import interrupt_audit
 
 pytestmark = pytest.mark.usefixtures("fixed_challenges")
 JOURNAL_ENTRY = "journal/bug-unrestorable-files-time-out-audit.md"
-
-
-@pytest.fixture
-def pool(pool, request):
-    """In format version 4, unless a test passes another."""
-    if getattr(request, "param", 4) == 4:
-        config = create_open_config(pool.config.model, pool.config.recipe, format_version=4)
-        pool.config = replace(config, audit=MINIMAL_AUDIT_POLICY, assets=pool.config.assets)
-    return pool
 
 
 def intercept_answers(monkeypatch, exchange_index, run_computation, call_count=1):
@@ -138,7 +128,6 @@ async def interrupt_audit_without_checksums(pool, site_directory):
     return directory
 
 
-@pytest.mark.parametrize("pool", [2, 4], indirect=True)
 async def test_round_without_checksums_passes_the_audit(pool, site_directory):
     await interrupt_audit_without_checksums(pool, site_directory)
     await resume_audit(site_directory)
@@ -187,7 +176,6 @@ async def test_seed_that_is_lost_before_the_upgrade_permits_no_second_seed(pool,
         await answer_second_challenge(pool, site_directory)
 
 
-@pytest.mark.parametrize("pool", [2, 4], indirect=True)
 @pytest.mark.parametrize(("table", "key"), [("policy", "step_draw_count"), ("recipe", "step_size")])
 async def test_manifest_that_changes_before_the_upgrade_is_restored(pool, site_directory, table, key):
     path = await interrupt_audit_without_checksums(pool, site_directory) / "trace.json"

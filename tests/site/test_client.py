@@ -8,12 +8,11 @@ from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.protocol.api import RosterEntry
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
-from coframe.simulation.genesis import create_open_config
 from coframe.site import follower
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
@@ -247,18 +246,11 @@ async def test_fork_stops_the_site_although_no_node_answers_its_rollback_proof(p
             await site.wait_for_round()
 
 
-@pytest.fixture(params=[2, 3])
-def version(request, pool):
-    config = create_open_config(pool.config.model, pool.config.recipe, format_version=request.param)
-    pool.config = replace(config, audit=MINIMAL_AUDIT_POLICY, rounds=pool.config.rounds, assets=pool.config.assets)
-    return request.param
-
-
 def count_report_downloads(pool, nodes):
     return sum(node.count_downloads({result.report.digest for result, _ in pool.results.values()}) for node in nodes)
 
 
-async def test_dropped_delta_leaves_a_proof(pool, nodes, version, create_site, tmp_path):
+async def test_dropped_delta_leaves_a_proof(pool, nodes, create_site, tmp_path):
     async with create_site() as site:
         entry = await run_audited_round(pool, site, omit_submission=True, is_published=False)
     (evidence,) = load_evidence(tmp_path).values()
@@ -271,8 +263,8 @@ async def test_dropped_delta_leaves_a_proof(pool, nodes, version, create_site, t
 
 
 @pytest.mark.parametrize("omitted_part", [None, "entry", "acceptance"])
-async def test_verdict_counts_only_with_a_valid_proof(pool, nodes, version, create_site, omitted_part):
-    entry_changes = {"entries": ()} if version == 2 else {"entry": None}
+async def test_verdict_counts_only_with_a_valid_proof(pool, nodes, create_site, omitted_part):
+    entry_changes = {"entry": None}
     pool.proof_changes = {None: {}, "entry": entry_changes, "acceptance": {"acceptance": None}}[omitted_part]
     async with create_site() as site:
         entry = await run_audited_round(pool, site)
@@ -285,7 +277,7 @@ async def test_verdict_counts_only_with_a_valid_proof(pool, nodes, version, crea
     ("config_changes", "policy", "expected"),
     [
         ({}, DisclosurePolicy(min_quorum=2), "the round's quorum is 1, min_quorum is 2"),
-        ({"version": 2, "delta_access": "open"}, DisclosurePolicy(), "allow_open_deltas is false"),
+        ({"delta_access": "open"}, DisclosurePolicy(), "allow_open_deltas is false"),
     ],
 )
 async def test_low_quorum_and_open_deltas_need_consent(pool, create_site, config_changes, policy, expected):
@@ -305,7 +297,7 @@ def test_number_of_roster_copies_is_bounded(roster_size):
     assert copy_count == min(roster_size, ROSTER_COPY_COUNT)
 
 
-async def test_revision_below_quorum_leaves_a_proof(pool, nodes, version, create_site):
+async def test_revision_below_quorum_leaves_a_proof(pool, nodes, create_site):
     async with create_site() as site:
         pool.open_round()
         await site.submit(await site.prepare_submission(await site.wait_for_round()))

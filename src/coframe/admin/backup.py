@@ -283,15 +283,9 @@ async def _fetch_opened_round(client: PoolClient) -> int:
     return record.message.round_number if record else 0
 
 
-async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature | UnsetType]:
-    try:
-        signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
-        return verify_message(signed, client.credentials.identity.public_key), signed.signature
-    except RefusalError as error:
-        if error.reason is not Reason.NOT_FOUND:  # A node of a release before 0.4.0 has no such endpoint.
-            raise
-    opened_round = await _fetch_opened_round(client)
-    return BackupState(tuple(await client.list_members()), await client.get_settings(), opened_round), UNSET
+async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature]:
+    signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
+    return verify_message(signed, client.credentials.identity.public_key), signed.signature
 
 
 async def _fetch_read_only_message(client: PoolClient) -> str | None:
@@ -300,8 +294,7 @@ async def _fetch_read_only_message(client: PoolClient) -> str | None:
     except RefusalError as error:
         if error.reason is Reason.CONFLICT:
             return error.message
-        if error.reason is not Reason.NOT_FOUND:  # A node of a release before 0.4.0 has no such endpoint.
-            raise
+        raise
     return None
 
 

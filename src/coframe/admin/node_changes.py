@@ -41,7 +41,6 @@ from coframe.protocol.nodes import (
     TargetRequest,
     format_url,
 )
-from coframe.protocol.releases import UNREPORTED_RELEASES
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 NODE_COUNT_STEP = 2
@@ -106,7 +105,7 @@ async def check_equal_releases(client: PoolClient) -> None:
                 PoolClient(client.credentials.with_node_urls((url,)), options) as probe,
             ):
                 await probe.request("GET", "/v1/member", object)
-                return probe.connection.node_release or f"{UNREPORTED_RELEASES[2]} or older"
+                return probe.connection.node_release or "0.2.0 or older"
         return None
 
     releases = set(filter(None, await asyncio.gather(*map(fetch_release, client.connection.node_urls))))

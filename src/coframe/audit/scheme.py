@@ -6,7 +6,6 @@ from typing import Any
 
 from msgspec import UNSET, UnsetType
 
-from coframe.audit.commitment import TrainedDelta, get_trace_size, train_and_commit
 from coframe.audit.native_verifier import verify_transcript
 from coframe.audit.sizes import compute_audit_bounds
 from coframe.audit.transcript import AuditBounds
@@ -16,29 +15,18 @@ from coframe.protocol.model_config import WARMUP_STEPS, ModelConfig, Recipe
 
 
 @dataclass(frozen=True, kw_only=True)
-class ProverScheme:
-    """What a site runs."""
-
-    train_and_commit: Callable[..., TrainedDelta]
-    get_trace_size: Callable[[ModelConfig, Recipe, Any], int]
-
-
-@dataclass(frozen=True, kw_only=True)
 class AuditScheme:
     """The audit's part of a ``RoundFormat``."""
 
     verify_transcript: Callable[..., None]
     compute_bounds: Callable[[ModelConfig, Recipe, Any], AuditBounds]
-    prover: ProverScheme | None  # None in a version that only verifies.
     warmup_steps: int | UnsetType = UNSET  # Of the recipe. They keep an opened strip from showing a single batch.
 
 
-_PROVER = ProverScheme(train_and_commit=train_and_commit, get_trace_size=get_trace_size)  # The policy selects the tree.
 VERSION_2_AUDIT = AuditScheme(
     verify_transcript=version2_verifier.verify_transcript,
     compute_bounds=version2_sizes.compute_audit_bounds,
-    prover=_PROVER,
 )
 VERSION_3_AUDIT = AuditScheme(
-    verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=_PROVER, warmup_steps=WARMUP_STEPS
+    verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, warmup_steps=WARMUP_STEPS
 )

@@ -36,19 +36,13 @@ class _Entry:
     value: Any = None
 
 
-async def _fetch_next_round(pool: PoolClient) -> NextRound | None:
-    """Return None if the node has no such endpoint."""
-    try:
-        return await pool.request("GET", "/v1/next-round", NextRound)
-    except RefusalError as error:
-        if error.reason != Reason.NOT_FOUND:
-            raise
-        return None
+async def _fetch_next_round(pool: PoolClient) -> NextRound:
+    return await pool.request("GET", "/v1/next-round", NextRound)
 
 
 async def fetch_next_base(pool: PoolClient) -> Revision:
-    """Return the revision that the next round starts from. A node of release 0.3.0 tells only the head."""
-    if (following := await _fetch_next_round(pool)) is not None and following.base_revision is not None:
+    """Return the revision that the next round starts from."""
+    if (following := await _fetch_next_round(pool)).base_revision is not None:
         for signed in await pool.list_revisions(following.base_revision, 1):
             return signed.message
     return (await pool.get_head()).message
@@ -84,10 +78,9 @@ class PoolCache:
         try:
             return await self.get_config(pool, blob), record
         except RefusalError as error:
-            is_lost = error.reason in (Reason.NOT_FOUND, Reason.FORBIDDEN)
-            if not is_lost or (following := await _fetch_next_round(pool)) is None:
+            if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
                 raise
-        return await self.get_config(pool, following.config), record
+        return await self.get_config(pool, (await _fetch_next_round(pool)).config), record
 
     async def get_revision_config(self, pool: PoolClient, revision: Revision) -> PoolConfig:
         """Return a configuration with the model and the assets of ``revision``, whose own a restore may have lost."""
@@ -102,10 +95,7 @@ class PoolCache:
             return config
 
     async def get_next_terms(self, pool: PoolClient) -> RoundTerms:
-        """Return the terms of the next round. A node of release 0.3.0 tells only those of the newest round."""
-        if (following := await _fetch_next_round(pool)) is None:
-            config, record = await self.get_current_config(pool)
-            return RoundTerms(config, (record or config.rounds).quorum, record is not None)
+        following = await _fetch_next_round(pool)
         return RoundTerms(await self.get_config(pool, following.config), following.quorum)
 
     async def get_assets(self, pool: PoolClient, blob: BlobRef) -> PoolAssets:

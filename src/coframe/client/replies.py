@@ -6,7 +6,7 @@ from typing import Any
 
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.releases import RELEASE_HEADER, describe_mismatch, parse_release
+from coframe.protocol.releases import RELEASE_HEADER, describe_mismatch, is_supported_release, parse_release
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 
@@ -17,6 +17,8 @@ _MISSING_ENDPOINT_PREFIX = "there is no endpoint"
 def decode_reply(status: int, headers: Mapping[str, str], content: Bytes, reply_type: Any) -> Any:
     """Return a ``Refusal`` for an error status. Raises ``RefusalError`` if ``content`` is not the expected message."""
     node_release = parse_release(headers.get(RELEASE_HEADER))
+    if node_release is not None and not is_supported_release(node_release):
+        return Refusal(Reason.CONFLICT, "this machine cannot use the pool yet" + describe_mismatch(node_release))
     try:
         reply = decode_tolerantly(content, reply_type if 200 <= status < 300 else Refusal)
     except RefusalError as error:

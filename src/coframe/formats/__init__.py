@@ -5,10 +5,13 @@ from coframe.formats.version1.definition import VERSION_1
 from coframe.formats.version2 import VERSION_2
 from coframe.formats.version3 import VERSION_3
 from coframe.formats.version4 import VERSION_4
+from coframe.formats.version5 import VERSION_5
 
 __all__ = ["RoundFormat", "get_round_format"]
 
-_FORMATS: dict[int, RoundFormat] = {entry.version: entry for entry in (VERSION_1, VERSION_2, VERSION_3, VERSION_4)}
+_FORMATS: dict[int, RoundFormat] = {
+    entry.version: entry for entry in (VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5)
+}
 
 
 def get_round_format(version: int) -> RoundFormat:

@@ -4,15 +4,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from coframe.aggregation.rules import CombiningRules
-from coframe.audit.scheme import AuditScheme, ProverScheme
+from coframe.audit.scheme import AuditScheme
 from coframe.audit.transcript import AuditBounds
-from coframe.protocol.encoding import RoundVersion
-from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import DEFAULT_QUORUM, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.round_budget import RoundBudget
-from coframe.protocol.rounds import Refusal, Verdict
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,7 +27,8 @@ class RoundFormat:
 
     @property
     def is_trainable(self) -> bool:
-        return self.audit.prover is not None
+        """Whether rounds of this version open. Those of earlier versions only replay."""
+        return self.version == FORMAT_VERSION
 
     def describe_required_upgrade(self) -> str:
         return (
@@ -38,18 +38,8 @@ class RoundFormat:
 
     def require_training(self) -> None:
         """Raise ``CoframeError`` unless this release can train a round of this version."""
-        self.get_prover()
-
-    def get_prover(self) -> ProverScheme:
-        if self.audit.prover is None:
+        if not self.is_trainable:
             raise CoframeError(self.describe_required_upgrade())
-        return self.audit.prover
-
-    def build_timeout_verdict(self, refusal: Refusal) -> Verdict:
-        """A site that was upgraded during the audit of an untrainable round cannot answer, which is no offense."""
-        if self.is_trainable:
-            return Verdict(refusal)
-        return Verdict(Refusal(Reason.ROUND_TIMEOUT, f"{refusal.message}; the pool is being upgraded"))
 
     def get_payload_size(self, config: PoolConfig) -> int:
         """Return the size of an exact payload, or the limit on the size of a compact one."""

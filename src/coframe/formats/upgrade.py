@@ -45,7 +45,7 @@ def upgrade_round_policy(config: PoolConfig) -> RoundPolicy:
 
 def check_upgrade(current: PoolConfig, upgraded: PoolConfig, assets: PoolAssets) -> None:
     """Raise ``ConfigError`` unless rounds of ``upgraded`` with ``assets`` can continue the chain of ``current``."""
-    expected_model = current.model if get_round_format(current.version).is_trainable else extend_model(current.model)
+    expected_model = current.model if current.version > 1 else extend_model(current.model)
     if upgraded.model != expected_model:
         raise ConfigError(f"model is {upgraded.model}, but an upgrade of this pool requires {expected_model}")
     probe_count = get_round_format(upgraded.version).combining.get_probe_count(expected_model)

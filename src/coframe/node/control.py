@@ -17,19 +17,13 @@ from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableErr
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.tls import wrap_server_protocol
 
-# Change this with any control message that an earlier release would get and refuse. In a rolling upgrade, nodes of two
-# releases then count each other as lost, and those that are a majority run the rounds.
-PATH_PREFIX = "/v2"
+PATH_PREFIX = "/v3"  # A node before release 0.5.0 serves another prefix, and so counts as lost.
 READ_BUFFER_SIZE = 1 << 20
 MAX_REQUEST_SIZE = 16 << 20
 INTEGRITY_STATUS = 422
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-
-
-class MissingEndpointError(UnavailableError):
-    """The node runs a release that lacks the endpoint."""
 
 
 class ControlClient:
@@ -64,9 +58,7 @@ class ControlClient:
                 url, data=encode_message(message), server_hostname=certificate_host
             ) as response:
                 if response.status != 200:
-                    error_type = {INTEGRITY_STATUS: IntegrityError, 404: MissingEndpointError}.get(
-                        response.status, UnavailableError
-                    )
+                    error_type = IntegrityError if response.status == INTEGRITY_STATUS else UnavailableError
                     raise error_type(f"node {node_index} failed {path}: {await response.text()}")
                 yield response
         except (aiohttp.ClientError, OSError) as error:

@@ -5,21 +5,18 @@ import math
 import time
 from collections.abc import Iterable
 
-from msgspec.structs import astuple
-
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
-from coframe.node.control import ControlClient, MissingEndpointError
+from coframe.node.control import ControlClient
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
 
-TRANSFER_PATH = "/transfers"
 WORKER_REPORT_PATH = "/worker-report"
 CORE_WORKER_INDEX = MAX_INTEGER
 
 
-class TransferReport(Message, frozen=True):
-    """The fields that releases before 0.4.0 send and accept."""
+class WorkerReport(Message, frozen=True):
+    """For one ``run_id`` and ``round_number``, no value of ``delays_ms`` decreases."""
 
     node_index: Count
     worker_index: Count
@@ -27,11 +24,6 @@ class TransferReport(Message, frozen=True):
     waiter_count: Count  # The payloads that wait for an upload permit or arrive.
     has_failed: bool  # Since the previous report, the node could not store what a site sent.
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
-
-
-class WorkerReport(TransferReport, frozen=True):
-    """For one ``run_id`` and ``round_number``, no value of ``delays_ms`` decreases."""
-
     run_id: str = ""  # Changes when the worker restarts.
     round_number: Count = 0
     lost_workers: tuple[Count, ...] = ()  # From the core worker: the API workers that are silent or have restarted.
@@ -51,14 +43,11 @@ class ReportSender:
 
     async def _send_to_node(self, node_index: int, report: WorkerReport) -> None:
         try:
-            async with asyncio.timeout(REPORT_LIFETIME_S):
-                try:
-                    async with self._control.open_reply(node_index, WORKER_REPORT_PATH, report):
-                        pass
-                except MissingEndpointError:
-                    earlier_report = TransferReport(*astuple(report)[: len(TransferReport.__struct_fields__)])
-                    async with self._control.open_reply(node_index, TRANSFER_PATH, earlier_report):
-                        pass
+            async with (
+                asyncio.timeout(REPORT_LIFETIME_S),
+                self._control.open_reply(node_index, WORKER_REPORT_PATH, report),
+            ):
+                pass
         except (UnavailableError, TimeoutError):
             pass
         finally:
@@ -72,13 +61,12 @@ class UploadQueues:
         self._counts: dict[tuple[int, int], tuple[float, int]] = {}  # By node and worker, with the report's time.
         self._runs: dict[tuple[int, int], tuple[str, float]] = {}  # The run ID, and when it replaced an earlier one.
 
-    def record_report(self, report: TransferReport, now: float) -> None:
+    def record_report(self, report: WorkerReport, now: float) -> None:
         if report.worker_index != CORE_WORKER_INDEX:
             self._counts[report.node_index, report.worker_index] = now, report.waiter_count
-        if isinstance(report, WorkerReport):
-            key = report.node_index, report.worker_index
-            if self._runs.setdefault(key, (report.run_id, -math.inf))[0] != report.run_id:
-                self._runs[key] = report.run_id, now
+        key = report.node_index, report.worker_index
+        if self._runs.setdefault(key, (report.run_id, -math.inf))[0] != report.run_id:
+            self._runs[key] = report.run_id, now
 
     def has_api_worker(self, node_index: int, now: float) -> bool:
         """Return whether an API worker of the node, which serves its API port and its peer port, has just reported."""

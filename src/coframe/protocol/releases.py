@@ -2,10 +2,9 @@
 
 import re
 
-RELEASE = "0.4.0"
-FORMAT_RELEASES = {2: "0.2.0", 3: "0.3.0", 4: "0.4.0"}  # The first that trains each format version.
+RELEASE = "0.5.0"
+OLDEST_SUPPORTED_RELEASE = "0.5.0"  # Of a node or a client that this release talks to.
 RELEASE_HEADER = "Coframe-Release"  # On every request of a client, and on every reply of a node.
-UNREPORTED_RELEASES = {1: "0.1.0", 2: "0.2.0"}  # The releases that send no such header, by their format version.
 UPGRADE_ADVICE = f"in release {RELEASE}; upgrade Coframe on this machine"  # Follows the expected version.
 
 _RELEASE_PATTERN = re.compile(r"([0-9]{1,4})\.([0-9]{1,4})\.([0-9]{1,4})[0-9a-z.+-]{0,20}")
@@ -19,6 +18,10 @@ def parse_release(header: str | None) -> str | None:
 def get_release_order(release: str) -> tuple[int, ...]:
     match = _RELEASE_PATTERN.fullmatch(release)
     return tuple(map(int, match.groups())) if match else ()
+
+
+def is_supported_release(release: str) -> bool:
+    return get_release_order(release) >= get_release_order(OLDEST_SUPPORTED_RELEASE)
 
 
 def describe_mismatch(node_release: str | None) -> str:

@@ -75,7 +75,7 @@ class NodeHealth(Message, frozen=True):
 class NodeStatus(Struct, frozen=True):
     index: int
     url: str
-    state: Literal["leader", "follower", "no quorum", "unreachable", "upgrading"]
+    state: Literal["leader", "follower", "no quorum", "unreachable"]
     health: NodeHealth | None
     is_slow: bool = False  # The other nodes leave it out until it keeps up again.
     release: str | None = None  # None if the node did not answer.

@@ -25,7 +25,7 @@ from coframe.model.trainer import train
 from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import (
-    DEFAULT_FORMAT_VERSION,
+    FORMAT_VERSION,
     RoundVersion,
     decode_message,
     derive_bytes,
@@ -92,7 +92,7 @@ def create_open_config(
     model: ModelConfig,
     recipe: Recipe,
     assets_bytes: bytes = b"",
-    format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
+    format_version: RoundVersion = FORMAT_VERSION,
     site_count: int = 1,
 ) -> PoolConfig:
     """Return a configuration before calibration: gates without limits, and a quorum of 1.
@@ -222,7 +222,7 @@ def create_pool_definition(
     thread_count: int | None = None,
     cache_directory: Path | None = None,
     require_improvement: bool = True,
-    format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
+    format_version: RoundVersion = FORMAT_VERSION,
     withheld: Episodes | None = None,
     site_count: int = 0,
 ) -> PoolDefinition:

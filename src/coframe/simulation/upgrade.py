@@ -12,7 +12,7 @@ from coframe.concurrency.resources import count_available_cores
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import convert_pool, upgrade_round_policy
 from coframe.protocol.audit_policy import upgrade_audit_policy
-from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size
@@ -26,24 +26,22 @@ def derive_upgrade(
     head_weights: Weights,
     progress: StageCallback | None = None,
     site_count: int = 0,
-    version: RoundVersion = FORMAT_VERSION,
 ) -> PoolDefinition:
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
     The stem, the recipe's steps, a chosen quorum, the interval and the readers of deltas stay.
     ``site_count`` selects the rounding step only if the gates are calibrated again: the clip norm depends on the step.
-    ``version`` is the target, 3 or later.
     """
-    if config.version >= version:
-        raise CoframeError(f"the pool has format version {config.version}, expected less than {version}")
-    if has_same_config_layout(config.version, version):
-        return PoolDefinition(replace(config, version=version), assets_bytes, head_weights)
-    if get_round_format(config.version).is_trainable:
+    if config.version >= FORMAT_VERSION:
+        raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")
+    if has_same_config_layout(config.version, FORMAT_VERSION):
+        return PoolDefinition(replace(config, version=FORMAT_VERSION), assets_bytes, head_weights)
+    if config.version > 1:
         definition = _keep_model(config, assets_bytes, head_weights)
     else:
         assets = decode_assets(assets_bytes)
         definition = _convert_model(config, assets, head_weights, site_count, progress or (lambda *_: None))
-    upgraded = replace(definition.config, version=version, rounds=upgrade_round_policy(config))
+    upgraded = replace(definition.config, version=FORMAT_VERSION, rounds=upgrade_round_policy(config))
     return dataclasses.replace(definition, config=replace(upgraded, delta_access=config.delta_access or "restricted"))
 
 

@@ -11,6 +11,7 @@ import structlog
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import Credentials
 from coframe.client.transport import PoolClient, UploadHook
@@ -207,7 +208,7 @@ class SiteClient(PoolFollower):
         await self._correct_future_times()
         commitment_times_ms = self._check_commitment_limits(current)
         round_format = get_round_format(record.version)
-        trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
+        trace_size = get_trace_size(config.model, config.recipe, config.audit)
         self.check_disk_limit(
             round_size := record.base_weights.size + round_format.get_payload_size(config) + trace_size
         )

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment.frames import fold_rotation
 from coframe.alignment.procrustes import IDENTITY
-from coframe.audit.commitment import TrainedDelta, estimate_training_memory
+from coframe.audit.commitment import TrainedDelta, estimate_training_memory, train_and_commit
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
 from coframe.audit.ranges import TraceRangeError
@@ -58,7 +58,7 @@ class Contributor:
         self.source = source
         self.frame = frame
         self.thread_count = thread_count
-        self.train_and_commit: Callable[..., TrainedDelta] | None = None  # Replaces that of the round's format.
+        self.train_and_commit: Callable[..., TrainedDelta] | None = None  # A forger's replacement.
         self.trace_memory_budget: int | None = None  # In bytes. None takes what is available when a round starts.
         self._memory_traces: dict[Path, MemoryTrace | None] = {}  # Only that of the latest job.
 
@@ -81,8 +81,7 @@ class Contributor:
 
     def train_delta(self, job: TrainingJob, start_weights: NDArray[np.int32]) -> TrainedDelta:
         config = job.config
-        train_and_commit = self.train_and_commit or get_round_format(config.version).get_prover().train_and_commit
-        return train_and_commit(
+        return (self.train_and_commit or train_and_commit)(
             config.model,
             config.recipe,
             config.audit,

@@ -13,7 +13,6 @@ from coframe.client.network_settings import build_client_options
 from coframe.client.transport import PoolClient
 from coframe.concurrency.background import LatestJobRunner
 from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport
-from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.site_errors import assess_scores
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
@@ -87,11 +86,7 @@ async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
     report = ErrorReport(credentials.identity.public_key, credentials.name, credentials.key.public_key, history.scores)
     options = build_client_options(model.settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
-        try:
-            await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
-        except RefusalError as error:
-            if error.reason != Reason.NOT_FOUND:  # A node of release 0.2.0 has no such endpoint.
-                raise
+        await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
 
 
 def _export_tuned(model: SiteModel, pool_key: str, revision_hash: str, path: Path) -> None:

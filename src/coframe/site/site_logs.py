@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import structlog
 
+from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.datasets import LogError, Logs, LogSource, open_logs
@@ -48,7 +49,7 @@ def _compute_round_size(config: PoolConfig) -> int:
     round_format = get_round_format(config.version)
     if not round_format.is_trainable:
         return 0
-    trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
+    trace_size = get_trace_size(config.model, config.recipe, config.audit)
     return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
 
 

@@ -4,8 +4,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
+from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS
-from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.model_config import MODEL_PRESETS
@@ -31,8 +31,7 @@ async def enroll_workload(client: PoolClient, workload: Workload) -> int:
             f"the pool's node count, hidden width and local steps are {actual}, but the workload has {expected}"
         )
 
-    if config.version != (version := workload.pool.format_version or DEFAULT_FORMAT_VERSION):
-        raise CoframeError(f"the pool has format version {config.version}, but pool.format_version is {version}")
+    get_round_format(config.version).require_training()
 
     changed = replace(config, rounds=workload.pool.build_round_policy())
     if workload.pool.delta_encoding is not UNSET:

@@ -15,7 +15,6 @@ from coframe.admin.pool_directory import create_pool
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
-from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS
@@ -64,7 +63,6 @@ def create_workload_pool(
         progress=lambda stage, completed, total: on_progress(StageProgress(stage.lower(), completed, total)),
         cache_directory=get_cache_directory(),
         require_improvement=False,
-        format_version=spec.format_version or DEFAULT_FORMAT_VERSION,
         site_count=workload.run.participant_count,
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")

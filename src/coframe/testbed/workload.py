@@ -10,8 +10,8 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.config_files import load_config, suggest_nearest
-from coframe.protocol.encoding import Count, PositiveCount
+from coframe.protocol.config_files import ConfigError, load_config, suggest_nearest
+from coframe.protocol.encoding import FORMAT_VERSION, Count, PositiveCount, RoundVersion
 from coframe.protocol.model_config import MAX_LOCAL_STEPS, DeltaEncoding, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.storage.crash_points import CrashPoint
@@ -155,7 +155,7 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
     interval_s: Seconds | UnsetType = UNSET  # Default: 0, which opens a round once every site holds the revision.
     delta_encoding: DeltaEncoding | UnsetType = UNSET  # Default: that of a new pool.
-    format_version: Literal[2, 3, 4] | UnsetType = UNSET  # Default: that of a new pool.
+    format_version: RoundVersion | UnsetType = UNSET  # A run needs FORMAT_VERSION. Stored histories have others.
     tls: bool = True
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.
@@ -270,4 +270,7 @@ class Workload(Table, frozen=True, kw_only=True):
 
 
 def load_workload(path: Path) -> Workload:
-    return load_config(path, Workload)
+    workload = load_config(path, Workload)
+    if (version := workload.pool.format_version) not in (UNSET, FORMAT_VERSION):
+        raise ConfigError(f"{path}: pool.format_version is {version}, but rounds open only in version {FORMAT_VERSION}")
+    return workload

@@ -32,12 +32,11 @@ CONFIG = replace(create_open_config(MODEL_PRESETS["small"], Recipe(), format_ver
         ({}, [3, 3, 4, 200]),
         ({"rounds": {"quorum": 3}}, [3, 3, 3, 3]),
         ({"rounds": {"quorum": 5, "quorum_percent": 50}}, [5, 5, 5, 200]),
-        ({"format_version": 2}, [3, 3, 3, 3]),
     ],
 )
 def test_new_pool_needs_half_of_its_roster_unless_it_chose_a_quorum(monkeypatch, table, expected):
-    def create_definition(model, recipe, rounds, *_, format_version, **__):
-        config = create_open_config(model, recipe, format_version=format_version)
+    def create_definition(model, recipe, rounds, *_, **__):
+        config = create_open_config(model, recipe)
         return plan.replace_dataclass(build_untrained_definition(), config=replace(config, rounds=rounds))
 
     monkeypatch.setattr(plan, "create_pool_definition", create_definition)

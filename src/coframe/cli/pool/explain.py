@@ -11,7 +11,7 @@ from coframe.cli.output import format_counts, format_number, print_json, print_t
 from coframe.cli.progress import show_progress
 from coframe.client.transport import PoolClient
 from coframe.protocol.error_reports import ERROR_REPORTS_PATH, ErrorReport
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import SiteError, summarize_site_errors
@@ -56,12 +56,7 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
         return (await client.request("GET", STATUS_PATH, PoolStatus)).pending_attempts
 
     async def list_error_reports() -> list[Signed[ErrorReport]]:
-        try:
-            return await client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]])
-        except RefusalError as error:
-            if error.reason != Reason.NOT_FOUND:  # A node of release 0.2.0 has no such endpoint.
-                raise
-            return []
+        return await client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]])
 
     if (report := await read_report(round_number)) is None:
         raise CoframeError(f"round {round_number} has not ended")

@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -15,11 +15,12 @@ from coframe.model.data import Episodes
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import ConfigError, convert_config, read_toml, suggest_nearest
-from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, Count, Message, PositiveCount
+from coframe.protocol.encoding import FORMAT_VERSION, Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import DeltaAccess, PoolConfig
 from coframe.protocol.pool_file import apply_changes
+from coframe.protocol.releases import RELEASE
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_open_config, create_pool_definition
 from coframe.simulation.public_data import PublicData
@@ -40,7 +41,7 @@ class PoolPlan(Message, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read both kinds of logs.
     site_count: PositiveCount | None = None
     seed: Count = 1
-    format_version: Literal[2, 3, 4] | None = None  # Sites of release 0.2.0 need version 2, and those of 0.3.0 2 or 3.
+    format_version: int = FORMAT_VERSION  # `pool configure` prints it.
     delta_access: DeltaAccess = "restricted"
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
     # The tables of ``pool configure``, which ``apply_changes`` validates.
@@ -104,6 +105,11 @@ def _read_logs(
 
 
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
+    if plan.format_version != FORMAT_VERSION:
+        raise ConfigError(
+            f"format_version is {plan.format_version}, but release {RELEASE} creates only pools of version "
+            f"{FORMAT_VERSION}; delete that line"
+        )
     model = plan.model or MODEL_PRESETS[plan.preset]
     loss_terms = model.get_architecture().loss_terms
     if "motion" in loss_terms and "whitening" not in loss_terms:
@@ -112,9 +118,9 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
             "and the latent grows until no audit can pass"
         )
     # Validates every table before the slow part starts.
-    config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
+    config = create_open_config(model, Recipe())
     rounds = plan.apply_tables(replace(config, rounds=get_round_format(config.version).default_round_policy)).rounds
-    config = create_open_config(model, Recipe(), b"", config.version, plan.site_count or rounds.quorum)
+    config = create_open_config(model, Recipe(), site_count=plan.site_count or rounds.quorum)
     requested = plan.apply_tables(replace(config, rounds=rounds))
     check_audit_coverage(requested)
     public = withheld = None
@@ -127,7 +133,6 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
         plan.seed,
         public,
         progress,
-        format_version=config.version,
         withheld=withheld,
     )
     return replace_dataclass(definition, config=plan.apply_tables(definition.config))

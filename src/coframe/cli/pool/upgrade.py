@@ -2,7 +2,6 @@
 
 import asyncio
 from pathlib import Path
-from typing import Any
 
 import click
 import numpy as np
@@ -16,55 +15,42 @@ from coframe.cli.progress import show_stages
 from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
-from coframe.protocol.releases import FORMAT_RELEASES
-from coframe.protocol.restore import RestoreProgress
+from coframe.protocol.releases import RELEASE
 from coframe.simulation.upgrade import derive_upgrade
 
 
 def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: bool) -> None:
-    async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, RoundVersion, OutdatedPrograms]:
+    async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
-        if config.version == FORMAT_VERSION:
-            return config, FORMAT_VERSION, OutdatedPrograms()
-        version = await _fetch_target_version(client)
-        return config, version, await find_outdated_programs(client, version)
+        return config, OutdatedPrograms() if config.version == FORMAT_VERSION else await find_outdated_programs(client)
 
-    previous, version, outdated = run_with_client(credentials, inspect_pool)
-    is_refused = outdated.has_running_nodes or (outdated.is_blocking and not is_forced)
-    is_changed = previous.version < version and not (is_refused or is_dry_run)
-    config = _store_upgrade(credentials, version) if is_changed else previous
-    if previous.version >= version and not is_dry_run:  # An interrupted run may have stored no checkpoint.
+    previous, outdated = run_with_client(credentials, inspect_pool)
+    is_refused = bool(outdated.nodes) and not is_forced
+    is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
+    config = _store_upgrade(credentials) if is_changed else previous
+    if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no checkpoint.
         run_with_checkpoint(credentials, PoolClient.get_settings)
     if as_json:
         summary = {"version": config.version, "is_changed": is_changed}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})
     if is_refused:
-        alternative = "" if outdated.has_running_nodes else ", or pass --force to shut them out until then"
         raise CoframeError(
-            f"the pool stays at format version {previous.version}, because version {version} needs release "
-            f"{FORMAT_RELEASES[version]} or later on these machines. Upgrade Coframe on them{alternative}.\n"
-            + "\n".join(outdated.describe_programs())
+            f"the pool stays at format version {previous.version}, because nodes {sorted(outdated.nodes)} do not "
+            f"answer. Install release {RELEASE} on them and start them, or pass --force if they are stopped"
         )
     if not as_json:
-        click.echo("\n".join(_describe_result(previous, config, version, outdated)))
+        click.echo("\n".join(_describe_result(previous, config, outdated)))
 
 
-async def _fetch_target_version(client: PoolClient) -> RoundVersion:
-    """A restored pool repeats the upgrade that it lost, because its checkpoint has the settings of that version."""
-    progress_type: Any = RestoreProgress | None
-    progress: RestoreProgress | None = await client.request("GET", "/v1/admin/restore", progress_type)
-    return 3 if progress is not None and progress.lost_version == 3 else FORMAT_VERSION
-
-
-def _store_upgrade(credentials: Path, version: RoundVersion) -> PoolConfig:
+def _store_upgrade(credentials: Path) -> PoolConfig:
     configs: list[PoolConfig] = []
 
     async def set_upgraded_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
         configs.append(config := await client.download_message(settings.config, PoolConfig))
-        if config.version >= version:
+        if config.version == FORMAT_VERSION:
             return settings
         assets = bytes(await client.download_blob(config.assets))
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
@@ -72,9 +58,7 @@ def _store_upgrade(credentials: Path, version: RoundVersion) -> PoolConfig:
         weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
         site_count = sum(member.is_active_site for member in await client.list_members())
         with show_stages() as on_progress:
-            definition = await asyncio.to_thread(
-                derive_upgrade, config, assets, weights, on_progress, site_count, version
-            )
+            definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress, site_count)
         if definition.config.assets != config.assets:
             await client.put_assets(definition.assets_bytes)
         configs.append(definition.config)
@@ -84,12 +68,12 @@ def _store_upgrade(credentials: Path, version: RoundVersion) -> PoolConfig:
     return configs[-1]
 
 
-def _describe_result(previous: PoolConfig, config: PoolConfig, version: int, outdated: OutdatedPrograms) -> list[str]:
+def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: OutdatedPrograms) -> list[str]:
     if previous.version == FORMAT_VERSION:
         return [f"The pool already has format version {FORMAT_VERSION}."]
-    announcement = f"The next round has format version {config.version}. A round that is open now ends as usual."
-    if config.version < version:
-        lines = [f"The pool can go from format version {previous.version} to {version}. Nothing was changed."]
+    announcement = f"The next round has format version {config.version}."
+    if config.version < FORMAT_VERSION:
+        lines = [f"The pool can go from format version {previous.version} to {FORMAT_VERSION}. Nothing was changed."]
     elif has_same_config_layout(previous.version, config.version):
         lines = [announcement, "It keeps the weights, the momentum, the standings and every setting."]
     else:
@@ -108,7 +92,6 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, version: int, out
             "`coframe pool configure --validation-logs PATH`.",
         ]
     if programs := outdated.describe_programs():
-        release = FORMAT_RELEASES[version]
-        lines.append(f"These machines take no part in such rounds until they run release {release} or later:")
+        lines.append(f"These machines take no part, and get no penalty, until they run release {RELEASE} or later:")
         lines += programs
     return lines

@@ -1,13 +1,12 @@
-"""Finds the nodes and sites that a format version would shut out."""
+"""Finds the nodes and sites that cannot take part in rounds of the new format version."""
 
 from collections import defaultdict
 
 from msgspec import Struct
 
 from coframe.client.transport import PoolClient
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.members import Role
-from coframe.protocol.releases import FORMAT_RELEASES, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.pool_history import is_round_lost
@@ -22,20 +21,11 @@ class OutdatedPrograms(Struct, frozen=True):
     sites: dict[str, str | None] = {}  # Those that took part recently, or may have in a lost round.
     idle_sites: dict[str, str | None] = {}
 
-    @property
-    def is_blocking(self) -> bool:
-        return bool(self.nodes or self.sites)
-
-    @property
-    def has_running_nodes(self) -> bool:
-        """Such a node could decode no later round, so not even ``--force`` upgrades the pool."""
-        return any(self.nodes.values())
-
     def describe_programs(self) -> list[str]:
         """Return one line for each kind of machine and release. It names all, since each needs an upgrade."""
         names = defaultdict(list)
-        for index, release in self.nodes.items():
-            names["Nodes", f"with release {release}" if release else "that did not answer"].append(str(index))
+        for index in self.nodes:
+            names["Nodes", "that did not answer"].append(str(index))
         for kind, sites in (
             ("Sites", self.sites),
             (f"Sites that took part in none of the last {RECENT_ROUND_COUNT} rounds,", self.idle_sites),
@@ -45,22 +35,16 @@ class OutdatedPrograms(Struct, frozen=True):
         return [f"  {kind} {condition}: {', '.join(group)}" for (kind, condition), group in names.items()]
 
 
-async def find_outdated_programs(client: PoolClient, version: int) -> OutdatedPrograms:
+async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
+    """A node of an unsupported release does not answer the others."""
     status = await client.request("GET", STATUS_PATH, PoolStatus)
-    if status.format_version is None:
-        url = client.connection.node_urls[client.connection.node_index]
-        raise CoframeError(
-            f"the node that answered, {url}, cannot store format version {version}{describe_mismatch(None)}"
-        )
-    nodes = {
-        node.index: node.release
-        for node in status.nodes
-        if node.release is None or get_release_order(node.release) < get_release_order(FORMAT_RELEASES[version])
-    }
+    nodes: dict[int, str | None] = {node.index: node.release for node in status.nodes if node.release is None}
     sites = {
         member.name: member.release
         for member in await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
-        if member.role == Role.SITE and member.state in ENROLLED_STATES and (member.format_version or 0) < version
+        if member.role == Role.SITE
+        and member.state in ENROLLED_STATES
+        and (member.format_version or 0) < FORMAT_VERSION
     }
     idle_names = await _select_idle_sites(client, status, set(sites))
     return OutdatedPrograms(

@@ -271,10 +271,10 @@ _ROUND_COMMANDS = (
     LazyCommand(
         "upgrade",
         "pool.upgrade:upgrade_pool",
-        "Continue the pool under the newest format version. First install this release on all nodes and sites.",
+        "Continue the pool under the newest format version. First restart all nodes with this release.",
         _CREDENTIALS_OPTION,
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
-        Option(["--force", "is_forced"], is_flag=True, help="Upgrade in spite of older sites or stopped nodes."),
+        Option(["--force", "is_forced"], is_flag=True, help="Upgrade although a node is stopped."),
         JSON_OPTION,
     ),
 )

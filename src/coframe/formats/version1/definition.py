@@ -31,7 +31,7 @@ VERSION_1: RoundFormat = replace(
     VERSION_2,
     version=1,
     check_config=partial(check_added_settings, known_names=()),
-    audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=None),
+    audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds),
     combining=replace(VERSION_2_COMBINING, result_check_type=_ResultCheck, review_deltas=lambda *_: UNSET),
     records=replace(
         VERSION_2_RECORDS,

@@ -24,6 +24,7 @@ from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.refusal_pauses import create_pause_middleware, record_caller
+from coframe.node.api.releases import check_caller_release
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.state.membership import build_caller_condition
@@ -108,6 +109,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         record_caller(request, is_member=True)
         condition = build_caller_condition(member, route.admits_revoked)
         with context.limits.admit_request(member), require_for_writes(condition):
+            check_caller_release(call, member)
             if member.role not in route.roles:
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"

@@ -8,7 +8,6 @@ import asyncio
 from contextlib import suppress
 
 from coframe.aggregation.assets import decode_assets
-from coframe.formats import get_round_format
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -49,14 +48,6 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         )
 
 
-async def is_retired(context: ApiContext, state: RoundState) -> bool:
-    """Return whether the newest round has ended and ``pool upgrade`` has selected a format that hides the sites."""
-    if state.phase != "ended":
-        return False
-    config = await context.records.get_config((await context.ledger.get_settings()).config)
-    return get_round_format(config.version).records.hides_sites
-
-
 async def _is_readable_round_blob(context: ApiContext, state: RoundState, member: Member, blob: BlobRef) -> bool:
     ended = await context.records.get_ended_round(state, blob.round_number)
     if blob in ended.report.list_weight_blobs():
@@ -83,19 +74,10 @@ async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:
     except RefusalError as error:
         if error.reason != Reason.NOT_FOUND:  # A restore can lose the newest round's configuration.
             raise
-    if await _is_legacy_roster(context, state, blob):
-        return True
     if blob == (await context.ledger.get_revision(0)).weights or await _has_public_content(context, blob):
         context.public_blobs.add(blob)
         return True
-    return await _is_legacy_roster(context, await context.view.refresh(), blob)
-
-
-async def _is_legacy_roster(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:
-    """A site of release 0.2.0 takes no part in a round until it has copied that round's roster."""
-    if (record := state.record) is None or blob != record.roster:
-        return False
-    return not get_round_format(record.version).records.hides_sites and not await is_retired(context, state)
+    return False
 
 
 async def _has_public_content(context: ApiContext, blob: BlobRef) -> bool:

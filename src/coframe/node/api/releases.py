@@ -1,14 +1,29 @@
-"""The exchange of release numbers between a node and its callers."""
+"""Records the release of each site, and refuses the programs of releases that this one cannot talk to."""
 
 from coframe.node.api.calls import Call
 from coframe.node.state.site_releases import SiteRelease
-from coframe.protocol.releases import RELEASE_HEADER, UNREPORTED_RELEASES, parse_release
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member, Role
+from coframe.protocol.releases import RELEASE, RELEASE_HEADER, is_supported_release, parse_release
+
+ROUND_PATH = "/v1/round"
+UNREPORTED_RELEASE = "0.2.0 or older"  # They send no ``RELEASE_HEADER``.
 
 
-def get_caller_release(call: Call) -> SiteRelease | None:
-    """Read it from a request for the round. Release 0.1.0 always sends ``wait_ms``, and no ``version``."""
-    if not {"version", "wait_ms"} & call.request.query.keys():
-        return None
-    version = call.get_count("version", 1)
-    release = parse_release(call.request.headers.get(RELEASE_HEADER)) or UNREPORTED_RELEASES.get(version, "unknown")
-    return SiteRelease(release, version)
+def check_caller_release(call: Call, member: Member) -> None:
+    """Raise ``RefusalError`` if the caller names an unsupported release, or waits for a round that it cannot read."""
+    release = parse_release(call.request.headers.get(RELEASE_HEADER))
+    is_supported = release is None or is_supported_release(release)
+    # Only a site's daemon waits for a round. A command may come from another installation.
+    if member.role == Role.SITE and call.request.path == ROUND_PATH and call.get_count("wait_ms", 0):
+        version = call.get_count("version", 1)
+        is_supported = is_supported and version >= FORMAT_VERSION
+        release = release or ("unknown" if is_supported else UNREPORTED_RELEASE)
+        call.context.releases.record_release(member.name, SiteRelease(release, version))
+    if not is_supported:
+        raise RefusalError(
+            Reason.CONFLICT,
+            f"this machine runs release {release}, and the nodes run {RELEASE}; upgrade Coframe on this machine. "
+            "Until then it takes no part, and gets no penalty",
+        )

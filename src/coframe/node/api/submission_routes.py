@@ -2,38 +2,26 @@
 
 from aiohttp import web
 
-from coframe.node.api.blob_access import is_retired
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
-from coframe.node.api.releases import get_caller_release
 from coframe.node.rounds.ending import abort_round
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
-from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import Commitment, RoundResult
 from coframe.protocol.signatures import Signed
 
 
 async def get_round(call: Call, member: Member) -> RoundStatus:
     view, after = call.context.view, call.get_count("after", 0)
-    site = get_caller_release(call) if member.role == Role.SITE else None
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
-    elif site is not None:  # Only the daemon waits. A command may come from another installation.
-        call.context.releases.record_release(member.name, site)
     await call.wait_until(lambda: view.state.round_number > after)
     record = view.state.record
     if record is None:
         return RoundStatus(None, view.state.phase, 0)
-    if member.role == Role.SITE and record.get_history().penalties and await is_retired(call.context, view.state):
-        return RoundStatus(None, "ended", 0)  # The version 2 record names sites, and no site needs it any more.
-    if site is not None and site.format_version < record.version:
-        raise RefusalError(
-            Reason.CONFLICT,
-            f"round {record.round_number} has format version {record.version}, but this site's release {site.release} "
-            f"reads up to version {site.format_version}; upgrade Coframe on the site to the nodes' release, {RELEASE}",
-        )
+    if member.role == Role.SITE and record.get_history().penalties:
+        return RoundStatus(None, "ended", 0)  # A stored record of version 2 names penalized sites.
     remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
     signed_record = call.context.runtime.signing_key.sign_message(record)
     return RoundStatus(signed_record, view.state.phase, max(0, remaining_ms) if view.state.phase == "open" else 0)

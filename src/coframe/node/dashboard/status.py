@@ -27,11 +27,7 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, Standing
-from coframe.protocol.releases import (
-    RELEASE,
-    UNREPORTED_RELEASES,
-    get_release_order,
-)
+from coframe.protocol.releases import RELEASE, get_release_order
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.site_errors import (
     FINDING_TEXTS,
@@ -113,14 +109,10 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
     nodes: list[NodeStatus] = []
     replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
     slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
-    # Nodes of release 0.1.0 and later ones cannot see each other's work. Whichever are a majority run the rounds.
-    is_split = any(release == UNREPORTED_RELEASES[1] for _, release in replies)
     for index, (health, release) in enumerate(replies):
         url, is_slow = settings.get_api_url(index), index in slow_nodes
         release = RELEASE if index == settings.node_index else release  # Its core worker may not answer yet.
-        if is_split and release and not (health and health.is_available):
-            nodes.append(NodeStatus(index, url, "upgrading", health, is_slow, release))
-        elif health is None or not health.is_available:
+        if health is None or not health.is_available:
             nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow, release))
         else:
             is_follower = is_slow or any(node.state == "leader" for node in nodes)

@@ -57,9 +57,6 @@ def assess_durability(
     ``spare_count`` nodes may fail with room for a round left on the others. ``may_lack_records`` means a loss
     that the nodes' checks cannot count, or have not counted yet.
     """
-    if any(node.state == "upgrading" for node in nodes):
-        advice = "The nodes of the release that has a majority run the rounds. Upgrade the others one at a time."
-        return Durability(0, 0, True, f"An upgrade is in progress, and no loss is known. {advice}")
     available_nodes = [node for node in nodes if node.is_available and node.health is not None]
     checks = [check for node in available_nodes if (check := _get_check(node, generation)) is not None]
     down_count = len(nodes) - len(available_nodes)

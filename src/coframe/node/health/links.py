@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from coframe.concurrency.name_lookups import resolve_host
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
-from coframe.node.control import ControlClient, MissingEndpointError
+from coframe.node.control import ControlClient
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Count, Message
@@ -88,15 +88,13 @@ async def _completes_handshake(host: str, port: int, context: ssl.SSLContext) ->
 
 
 async def fetch_broken_links(control: ControlClient, nodes: Sequence[NodeStatus]) -> list[BrokenLink]:
-    """Return the broken links among the available nodes. Releases before 0.4.0 lack the endpoint, and report none."""
+    """Return the broken links among the available nodes."""
     indices = [node.index for node in nodes if node.is_available]
 
     async def fetch_node_links(source_index: int) -> list[BrokenLink]:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S + FAILURE_TIMEOUT_S):
                 report = await control.call(source_index, LINKS_PATH, LinkReport)
-        except MissingEndpointError:
-            return []
         except (CoframeError, TimeoutError):
             return [BrokenLink(source_index, index, None) for index in indices if index != source_index]
         return [BrokenLink(source_index, index, port) for index, port in report.unreachable_ports if index in indices]

@@ -8,14 +8,14 @@ from pathlib import Path
 import psutil
 from cryptography import x509
 
-from coframe.node.control import ControlClient, MissingEndpointError
+from coframe.node.control import ControlClient
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.rounds.peers import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.releases import RELEASE_HEADER, UNREPORTED_RELEASES, parse_release
+from coframe.protocol.releases import RELEASE_HEADER, parse_release
 from coframe.protocol.status import NodeHealth
 from coframe.storage.blobs.status import DETACHED_VOLUME_MESSAGE, build_unchecked_status, read_current_status
 
@@ -61,10 +61,8 @@ async def fetch_health_and_release(control: ControlClient, node_index: int) -> t
     """Both are None if the node does not answer within ``HEALTH_TIMEOUT_S``."""
     try:
         async with asyncio.timeout(HEALTH_TIMEOUT_S), control.open_reply(node_index, HEALTH_PATH) as response:
-            release = parse_release(response.headers.get(RELEASE_HEADER)) or UNREPORTED_RELEASES[2]
+            release = parse_release(response.headers.get(RELEASE_HEADER))
             return decode_message(await response.read(), NodeHealth), release
-    except MissingEndpointError:
-        return None, UNREPORTED_RELEASES[1]
     except (CoframeError, TimeoutError):
         return None, None
 

@@ -28,7 +28,7 @@ def has_started_recently() -> bool:
 
 
 async def has_node_started_recently(control: ControlClient, node_index: int) -> bool:
-    """False if the node's core worker does not answer. Releases before 0.4.0 lack the endpoint."""
+    """False if the node's core worker does not answer."""
     try:
         async with asyncio.timeout(2 * FAILURE_TIMEOUT_S):
             return (await control.call(node_index, STARTUP_PATH, Startup)).is_recent

@@ -27,6 +27,7 @@ from coframe.node.settings import count_node_cores
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
@@ -93,8 +94,13 @@ class RoundFollower:
 
     async def run(self) -> None:
         while True:
-            await self._view.changes.wait_until(lambda: self._view.state.phase != "ended")
+            await self._view.changes.wait_until(self._has_round_to_serve)
             await self._follow_round(self._view.state)
+
+    def _has_round_to_serve(self) -> bool:
+        """The controller aborts a round that an earlier release opened, so none of its deltas is evaluated."""
+        state = self._view.state
+        return state.phase != "ended" and state.require_record().version == FORMAT_VERSION
 
     async def _follow_round(self, state: RoundState) -> None:
         try:

@@ -98,8 +98,8 @@ class RoundClock:
                 if time.monotonic() - self._joined_at < FAILOVER_S and gap_s > TICK_S:
                     timer.record_disturbance(self._time_s)
         is_serving = peers.node_index in available and not available[peers.node_index].is_stalled
-        serving = {index for index, heartbeat in available.items() if heartbeat.can_serve}
-        writing = {index for index in serving if available[index].reaches_peer_ports is not False}
+        serving = {index for index, heartbeat in available.items() if heartbeat.has_api_worker}
+        writing = {index for index in serving if available[index].reaches_peer_ports}
         self._is_running = is_serving and len(serving) >= peers.majority and not self._count_storage_outage(writing)
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
@@ -114,12 +114,12 @@ class RoundClock:
             for index, heartbeat in available.items()
             if index != peers.node_index and heartbeat.progress.round_number == self._round_number
         ]
-        timer.adopt_upload_credit(max((item.upload_credit_ms or 0 for item in shared), default=0) / 1000)
+        timer.adopt_upload_credit(max((item.upload_credit_ms for item in shared), default=0) / 1000)
         if is_serving and (has_stall or time.monotonic() - self._transfer_stalled_at < REPORT_LIFETIME_S):
             timer.record_stall(elapsed_s, self._time_s)
             return
         # Not during a stall: this node would add its own tick to a total that already includes that time.
-        timer.adopt_stall(max((item.stall_ms or 0 for item in shared), default=0) / 1000)
+        timer.adopt_stall(max((item.stall_ms for item in shared), default=0) / 1000)
         if peers.has_overdue_heartbeat():
             timer.record_disturbance(self._time_s)
 

@@ -13,7 +13,6 @@ from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
-from coframe.formats import get_round_format
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
@@ -21,9 +20,13 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
+
+UPGRADE_ABORT = Refusal(Reason.ROUND_ABORTED, f"the nodes were upgraded to release {RELEASE} during this round")
 
 logger = structlog.get_logger()
 
@@ -70,6 +73,9 @@ class Controller:
                 elif state.abort is not UNSET:
                     if self._should_attempt("abort", True, FAILURE_TIMEOUT_S):
                         await self._adopt_state(await self._publisher.finish_abort(state, state.abort))
+                elif state.require_record().version < FORMAT_VERSION:
+                    if self._should_attempt("upgrade", True):
+                        await self._adopt_state(await self._ledger.close_round(state, UPGRADE_ABORT))
                 elif (active := self._follower.active) is not None and active.record == state.record:
                     await self._advance_round(state, active)
             except (CoframeError, OSError) as error:
@@ -107,7 +113,7 @@ class Controller:
                 self._release_publication()
 
     async def _record_timeout(self, active: ActiveRound, slot: Slot, refusal: Refusal) -> None:
-        verdict = get_round_format(active.record.version).build_timeout_verdict(refusal)
+        verdict = Verdict(refusal)
         if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
             message = "an administrator revoked or replaced the site's key before it had answered every challenge"
             verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))

@@ -45,12 +45,8 @@ class NodeProgress(Message, frozen=True):
     round_time_ms: Count = 0
     contributor_count: Count = 0  # The deltas in its partial sum.
     failed_participants: tuple[str, ...] = ()  # It cannot evaluate their deltas.
-    stall_ms: Count | UnsetType = UNSET  # ``RoundTimer.stall_s``.
-    upload_credit_ms: Count | UnsetType = UNSET  # ``RoundTimer.get_upload_credit``.
-
-
-class HeartbeatRequest(Message, frozen=True):
-    """Releases before 0.4.0 send none and ignore it. They neither send nor accept the fields that can be ``UNSET``."""
+    stall_ms: Count = 0  # ``RoundTimer.stall_s``.
+    upload_credit_ms: Count = 0  # ``RoundTimer.get_upload_credit``.
 
 
 class Heartbeat(Message, frozen=True):
@@ -61,18 +57,10 @@ class Heartbeat(Message, frozen=True):
     is_stalled: bool = False  # Its etcd member is slow, and its sites wait for it.
     lagging_nodes: tuple[int, ...] = ()  # Its votes for ``select_slow_nodes``.
     progress: NodeProgress = NodeProgress()
-    has_api_worker: bool | UnsetType = UNSET  # Without one, it serves no site and stores no piece for a peer.
-    reaches_peer_ports: bool | UnsetType = UNSET  # Of a majority. Otherwise it can store no submission.
+    has_api_worker: bool = True  # Without one, it serves no site and stores no piece for a peer.
+    reaches_peer_ports: bool = True  # Of a majority. Otherwise it can store no submission.
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
     monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
-
-    @property
-    def can_serve(self) -> bool:
-        return self.has_api_worker is not False
-
-    def remove_optional_fields(self) -> "Heartbeat":
-        progress = replace(self.progress, stall_ms=UNSET, upload_credit_ms=UNSET)
-        return replace(self.remove_times(), progress=progress, has_api_worker=UNSET, reaches_peer_ports=UNSET)
 
     def remove_times(self) -> "Heartbeat":
         return replace(self, max_round_age=UNSET, monotonic_ms=UNSET)
@@ -192,11 +180,12 @@ class Peers:
         """
         working = self.get_working_nodes()
         self._started_nodes &= self.get_answering_nodes().keys()
-        self._started_nodes |= {index for index, heartbeat in working.items() if heartbeat.can_serve}
+        self._started_nodes |= {index for index, heartbeat in working.items() if heartbeat.has_api_worker}
         impaired = {
             index
             for index, heartbeat in working.items()
-            if (includes_stalled and heartbeat.is_stalled) or (index in self._started_nodes and not heartbeat.can_serve)
+            if (includes_stalled and heartbeat.is_stalled)
+            or (index in self._started_nodes and not heartbeat.has_api_worker)
         }
         return impaired if len(working) - len(impaired) >= self.majority else set()
 
@@ -280,7 +269,7 @@ class Peers:
             sent_at = time.monotonic()
             try:
                 async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
-                    reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat, HeartbeatRequest())
+                    reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat)
             except (UnavailableError, TimeoutError):
                 reply = None
             self._record_times(node_index, reply, sent_at)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from aiohttp import web
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
@@ -35,10 +35,8 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.transfers import (
-    TRANSFER_PATH,
     WORKER_REPORT_PATH,
     ReportSender,
-    TransferReport,
     UploadQueues,
     WorkerReport,
 )
@@ -85,7 +83,6 @@ class CoreWorker:
         self._restorer = SumRestorer(self.peers, self._follower, reduction)
         self.routes = self._reducer.get_routes() | {
             HEARTBEAT_PATH: self._handle_heartbeat,
-            TRANSFER_PATH: self._handle_transfers,
             WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
             LINKS_PATH: self._handle_links,
@@ -134,15 +131,8 @@ class CoreWorker:
     async def _wait_for_end_after(self, round_number: int) -> None:
         await self._view.changes.wait_until(lambda: self._view.state.ended_round_number > round_number)
 
-    async def _handle_heartbeat(self, request: web.Request) -> web.Response:
-        is_earlier_release, heartbeat = await request.read() == encode_message(None), self.peers.build_heartbeat_reply()
-        return build_reply(heartbeat.remove_optional_fields() if is_earlier_release else heartbeat)
-
-    async def _handle_transfers(self, request: web.Request) -> web.Response:
-        """Releases before 0.4.0 name no round and no run."""
-        report = decode_message(await request.read(), TransferReport)
-        self._record_report(WorkerReport(**asdict(report), round_number=self._view.state.round_number))
-        return build_reply(None)
+    async def _handle_heartbeat(self, _: web.Request) -> web.Response:
+        return build_reply(self.peers.build_heartbeat_reply())
 
     async def _handle_worker_report(self, request: web.Request) -> web.Response:
         self._record_report(decode_message(await request.read(), WorkerReport))
