@@ -7,15 +7,17 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, hash_message
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.rounds import ZERO_DIGEST
+from coframe.protocol.rounds import ZERO_DIGEST, Revision
 from coframe.protocol.signatures import Signed
 
 LOG_SYNC_PATH = "/v1/log/sync"
 LOG_UPLOAD_PATH = "/v1/log/entries"
+RECOVERY_REVISIONS_PATH = "/v1/recovery/revisions"
+RECOVERY_WEIGHTS_PATH = "/v1/recovery/weights"
 MAX_SEGMENT_SIZE = 64 << 20  # Encoded. It is a client's limit for a reply, so any stored log can be sent back.
-FIRST_LOGGED_VERSION = 5  # Revisions of earlier format versions have no entry, and were final when published.
 
 
 class Epoch(Message, frozen=True, order=True):
@@ -61,11 +63,10 @@ class LogEntry(HashedMessage, frozen=True):
     epoch: Epoch
     index: PositiveCount
     previous_hash: Digest  # ZERO_DIGEST at index 1.
-    revision: Count  # The newest revision after this entry.
-    revision_hash: Digest
     is_snapshot: bool  # The ciphertext holds every logged record, so the earlier entries are not needed.
     key_version: Count  # Of the data key.
     ciphertext: bytes
+    revision: Revision | None = None  # The one that this entry publishes. A site downloads it before it is final.
     discontinuities: tuple[Signed[Discontinuity], ...] = ()  # All so far, since a witness can miss any entry.
     version: Literal[5] = 5
 
@@ -95,12 +96,20 @@ class LogSegment(Message, frozen=True):
     entries: tuple[LogEntry, ...]
 
 
+class RecoveryNeeds(Message, frozen=True):
+    """What the adopted log names and the nodes lack."""
+
+    first_revision: Count | None  # The headers from this number on.
+    weights: tuple[BlobRef, ...]
+
+
 class WitnessReport(Message, frozen=True):
     """What a witness has on its disk. It is at once a request for entries, an acknowledgment and a promise."""
 
     promise: Signed[EpochClaim] | None
     head: Signed[LogHead] | None
     is_abstaining: bool = False  # The witness has lost a log, so its promise must not count.
+    supplied: RecoveryNeeds | None = None  # The witness has sent what it holds of these, in the promised epoch.
 
 
 class LogUpdate(Message, frozen=True):
@@ -110,6 +119,7 @@ class LogUpdate(Message, frozen=True):
     segment: LogSegment | None = None  # None during a recovery, and if the witness is up to date.
     is_recovering: bool = False
     is_log_requested: bool = False  # The witness's log is later than the nodes', so it must upload it.
+    needs: RecoveryNeeds | None = None
 
 
 class WitnessLog(Message, frozen=True):
