@@ -42,7 +42,7 @@ async def capture_last_round(directory: Path) -> None:
 
 def capture_overview(credentials: Credentials, directory: Path) -> None:
     """Wait until the live round has accepted a delta, and save the page."""
-    token = create_read_token(credentials.key, credentials.identity.public_key, int(time.time()) + 600)
+    token = create_read_token(credentials.key, credentials.identity.pool_id, int(time.time()) + 600)
     with open_browser(directory / "profile") as browser:
         log_in(browser, credentials.identity.node_urls[0], token)
         while "Accepted\n0 of" in browser.find_element("id", "tiles").text:

@@ -106,7 +106,7 @@ def keys(pool: LivePool) -> dict[str, SigningKey]:
 
 
 def send_signed(pool: LivePool, key: SigningKey, method: str, target: str, body: bytes = b"") -> tuple[int, str]:
-    claim = RequestClaim(pool.credentials.identity.public_key, method, target, hash_bytes(body))
+    claim = RequestClaim(pool.credentials.identity.pool_id, method, target, hash_bytes(body))
     return pool.send_request(method, target, build_authorization(key, claim), body)
 
 
@@ -136,7 +136,7 @@ def test_signed_endpoint(pool: LivePool, keys: dict[str, SigningKey], method: st
 def test_token_endpoint(pool: LivePool, keys: dict[str, SigningKey], target: str) -> None:
     statuses = {"none": pool.send_request("GET", target)[0]}
     for name in (*MEMBERS, *UNAUTHENTICATED_CALLERS):
-        token = create_read_token(keys[name], pool.credentials.identity.public_key, int(time.time()) + 600)
+        token = create_read_token(keys[name], pool.credentials.identity.pool_id, int(time.time()) + 600)
         statuses[name] = pool.send_request("GET", target, f"Bearer {token}")[0]
     assert statuses == {"site": 403} | dict.fromkeys(STATUS_READERS, 200) | dict.fromkeys(
         ["none", *UNAUTHENTICATED_CALLERS], 401
@@ -169,7 +169,7 @@ def test_site_cannot_write_as_another(pool: LivePool, keys: dict[str, SigningKey
 
 def test_open_round_does_not_reveal_its_secret(pool: LivePool, keys: dict[str, SigningKey]) -> None:
     secret_hash = pool.call_api(lambda client: client.get_round()).record.message.secret_hash
-    token = create_read_token(keys["administrator"], pool.credentials.identity.public_key, int(time.time()) + 600)
+    token = create_read_token(keys["administrator"], pool.credentials.identity.pool_id, int(time.time()) + 600)
     texts = [pool.send_request("GET", target, f"Bearer {token}")[1] for target in TOKEN_TARGETS]
     for method, path in SIGNED_ENDPOINTS:
         if method == "GET" and "blobs" not in path:

@@ -139,7 +139,7 @@ def test_every_address_gives_a_page(pool: LivePool, token: str, browser: Chrome,
 
 def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: LivePool, tmp_path: Path) -> None:
     pool.run_command("token", "--ca-certificate", tmp_path / "ca.pem")
-    expired = create_read_token(pool.credentials.key, pool.credentials.identity.public_key, 1)
+    expired = create_read_token(pool.credentials.key, pool.credentials.identity.pool_id, 1)
     address = urlsplit(pool.credentials.identity.node_urls[0]).netloc
     with closing(HTTPSConnection(address)) as connection, pytest.raises(ssl.SSLCertVerificationError):
         connection.connect()
@@ -174,7 +174,7 @@ def test_missing_page_is_not_found(pool: LivePool, token: str, target: str) -> N
 
 
 def test_invalid_token_is_refused(pool: LivePool, token: str) -> None:
-    key, pool_key = pool.credentials.key, pool.credentials.identity.public_key
+    key, pool_key = pool.credentials.key, pool.credentials.identity.pool_id
     expired, foreign = create_read_token(key, pool_key, int(time.time())), create_read_token(key, "0" * 64, 1 << 31)
     extended = token[:53] + ("A" if token[53] != "A" else "B") + token[54:]  # A character of the expiry.
     for header in (*(f"Bearer {item}" for item in (expired, foreign, extended, token[:-4], "é")), "Basic !", "Basic"):

@@ -55,7 +55,7 @@ async def test_interrupted_and_abandoned_uploads_are_shown_in_their_round(tmp_pa
         commitment = build_commitment(slow, record, payload)
         await gone.send_commitment(build_commitment(gone, record, payload))
         await slow.send_commitment(commitment)
-        claim = RequestClaim(slow.credentials.identity.public_key, "PUT", target, None)
+        claim = RequestClaim(slow.credentials.identity.pool_id, "PUT", target, None)
         header = build_authorization(slow.credentials.key, claim)
         reader, writer = await send_head(pool, "PUT", target, header, PAYLOAD_SIZE)
         writer.write(payload[:1000])

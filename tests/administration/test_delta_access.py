@@ -164,7 +164,7 @@ def test_cosignature_of_another_head_fails_the_replay(
     pool: LivePool, auditor_directory: Path, tmp_path: Path, last_round: int
 ) -> None:
     auditor, path = load_credentials(auditor_directory), auditor_directory / "cosignature.json"
-    cosignature = Cosignature(auditor.identity.public_key, auditor.name, auditor.key.public_key, 2, 2, "22" * 32)
+    cosignature = Cosignature(auditor.identity.pool_id, auditor.name, auditor.key.public_key, 2, 2, "22" * 32)
     path.write_bytes(encode_message(signed := auditor.key.sign_message(cosignature)))
     site_arguments, expected = (
         (pool.sites["a"].store.directory, "--last-round", last_round),
@@ -401,7 +401,7 @@ def test_follow_outlasts_a_proxy_that_repeats_a_reply(
 
 def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: LivePool, auditor_directory: Path) -> None:
     auditor, site_directory = load_credentials(auditor_directory), pool.sites["a"].store.directory
-    forged = Cosignature(auditor.identity.public_key, auditor.name, auditor.key.public_key, 3, 3, "22" * 32, 0)
+    forged = Cosignature(auditor.identity.pool_id, auditor.name, auditor.key.public_key, 3, 3, "22" * 32, 0)
     pool.call_api(lambda client: client.put_cosignature(auditor.key.sign_message(forged)), auditor)
     with pytest.raises(IntegrityError, match="another head"):
         run_replay(site_directory)

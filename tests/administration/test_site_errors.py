@@ -57,7 +57,7 @@ def run_daemons(pool: LivePool, sites: dict[str, Path]) -> None:
 
 def put_report(pool: LivePool, directory: Path, score: HeldOutScore, /, **changes: object) -> tuple[int, str]:
     credentials = load_credentials(directory)
-    key, pool_key = credentials.key, credentials.identity.public_key
+    key, pool_key = credentials.key, credentials.identity.pool_id
     signer = changes.pop("signer", key)
     body = encode_message(
         signer.sign_message(replace(ErrorReport(pool_key, credentials.name, key.public_key, (score,)), **changes))

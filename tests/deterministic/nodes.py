@@ -20,6 +20,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.context import ApiContext
 from coframe.node.api.routing import Router
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import NodeSettings, build_address
 from coframe.node.state.ledger import Ledger
@@ -125,7 +126,7 @@ class SimulatedPool:
             genesis=self.genesis,
             administrator=self.administrator,
             initial_last_round=0,
-            signing_key=get_key("pool"),
+            keys=NodeKeys(get_key("pool")),
             peer_token="",
             api_ssl_context=None,
             peer_server_ssl_context=None,

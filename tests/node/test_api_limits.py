@@ -20,7 +20,7 @@ PAYLOAD = os.urandom(PAYLOAD_SIZE)
 
 
 def build_header(client, method, target, body):
-    claim = RequestClaim(client.credentials.identity.public_key, method, target, hash_bytes(body))
+    claim = RequestClaim(client.credentials.identity.pool_id, method, target, hash_bytes(body))
     return build_authorization(client.credentials.key, claim)
 
 

@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api import checkpoint_routes, member_routes
 from coframe.node.api.interim_replies import INTERIM_REPLY
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.checkpoints import Checkpoint
@@ -20,7 +21,7 @@ async def test_checkpoint_is_built_once_for_each_change(monkeypatch):
     build_checkpoint = AsyncMock(return_value=decode_message(read_vector("backup", "Checkpoint"), Checkpoint))
     monkeypatch.setattr(checkpoint_routes, "_build_checkpoint", build_checkpoint)
     context = Mock(ledger=AsyncMock(), view=AsyncMock(), checkpoints=TaskCache(1))
-    context.runtime.signing_key, context.membership.change_count = KEY, 0
+    context.runtime.keys, context.membership.change_count = NodeKeys(KEY), 0
     context.view.refresh.return_value = RoundState("ended", GENESIS)
     context.ledger.get_settings.return_value = PoolSettings(GENESIS.config)
     context.ledger.get_read_only_reason.return_value = None

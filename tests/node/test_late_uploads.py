@@ -19,7 +19,7 @@ async def test_interrupted_upload_is_refused_with_its_progress_and_an_abandoned_
         commitment = build_commitment(slow, record, PAYLOAD)
         await gone.send_commitment(build_commitment(gone, record, PAYLOAD))
         await slow.send_commitment(commitment)
-        claim = RequestClaim(slow.credentials.identity.public_key, "PUT", target, None)
+        claim = RequestClaim(slow.credentials.identity.pool_id, "PUT", target, None)
         header = build_authorization(slow.credentials.key, claim)
         reader, writer = await send_head(pool, "PUT", target, header, PAYLOAD_SIZE)
         writer.write(PAYLOAD[:1000])

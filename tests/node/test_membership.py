@@ -34,7 +34,7 @@ async def test_rotated_key_is_on_the_next_roster_and_the_old_key_is_never_reused
     async with start_api_pool(tmp_path) as pool:
         (old,) = await pool.enroll_members("site")
         new = await pool.create_client("site")
-        rotation = KeyRotation(old.credentials.identity.public_key, "site", new.credentials.key.public_key)
+        rotation = KeyRotation(old.credentials.identity.pool_id, "site", new.credentials.key.public_key)
         with expect_refusal(Reason.INVALID_SIGNATURE):
             await old.request("POST", "/v1/member/key", Member, old.credentials.key.sign_message(rotation))
         await old.request("POST", "/v1/member/key", Member, new.credentials.key.sign_message(rotation))
@@ -72,7 +72,7 @@ async def test_invalid_administrative_changes_change_nothing(tmp_path):
 
 async def rotate_key(pool, current):
     credentials = (following := await pool.create_client(current.credentials.name)).credentials
-    rotation = KeyRotation(credentials.identity.public_key, credentials.name, credentials.key.public_key)
+    rotation = KeyRotation(credentials.identity.pool_id, credentials.name, credentials.key.public_key)
     await current.request("POST", "/v1/member/key", Member, credentials.key.sign_message(rotation))
     return following
 

@@ -71,7 +71,7 @@ async def test_answer_resumes_after_each_cut(tmp_path, ignores_offset):
             offsets.append(int(request.url.query["offset"]))
             if ignores_offset and offsets[-1]:
                 has_ignored_offset = True
-                claim = RequestClaim(credentials.identity.public_key, "PUT", TARGET, hash_bytes(ANSWER))
+                claim = RequestClaim(credentials.identity.pool_id, "PUT", TARGET, hash_bytes(ANSWER))
                 request.url = request.url.with_query(None)
                 request.headers["Authorization"] = build_authorization(credentials.key, claim)
         return await handler(request)

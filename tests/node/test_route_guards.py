@@ -260,7 +260,7 @@ async def test_uploads_of_these_tests_succeed_with_an_unchanged_key(tmp_path, is
 async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
     """The real application and limits, with a manual clock and handlers that do nothing."""
     key, clock, context = SigningKey.generate(), SimpleNamespace(now=0.0), Mock(limits=MemberLimits())
-    identity = SimpleNamespace(public_key=SigningKey.generate().public_key)
+    identity = SimpleNamespace(pool_id=SigningKey.generate().public_key)
     client = SimpleNamespace(credentials=SimpleNamespace(identity=identity, key=key))
     context.runtime.identity, context.start_check.check_id = identity, None
     context.membership.authenticate_key = AsyncMock(return_value=Member("member", role, key.public_key))
@@ -298,9 +298,7 @@ async def test_every_route_applies_the_members_request_limit(tmp_path, role):
         )
         assert [task.result() for task in done] == [429]
         connections = [await start_request(pool, client, route.method, format_target(route), 0) for route in ROUTES]
-        token = create_read_token(
-            client.credentials.key, client.credentials.identity.public_key, int(time.time()) + 600
-        )
+        token = create_read_token(client.credentials.key, client.credentials.identity.pool_id, int(time.time()) + 600)
         connections += [await send_head(pool, "GET", path, f"Bearer {token}") for path in ("/metrics", "/dashboard")]
         assert {await read_status(reader) for reader, _ in connections} == {429}
         for task in pending:

@@ -13,21 +13,21 @@ from coframe.protocol.checkpoints import (
     encrypt_checkpoint,
     merge_members,
 )
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import KeyChange, Member, Role, Standing
-from coframe.protocol.signatures import SigningKey
-from tests.release.vectors import GENESIS, KEY, read_vector
+from tests.release.vectors import DATA_KEY, GENESIS, read_vector
 
 CHECKPOINT = decode_message(read_vector("backup", "Checkpoint"), Checkpoint)
 
 
 def test_only_the_pool_decrypts_an_intact_checkpoint() -> None:
-    encrypted = encrypt_checkpoint(KEY, CHECKPOINT)
-    assert decrypt_checkpoint(KEY, encrypted) == CHECKPOINT and b"north" not in encrypted.ciphertext
-    assert decrypt_checkpoint(SigningKey.generate(), encrypted) is None
-    assert decrypt_checkpoint(KEY, replace(encrypted, ciphertext=encrypted.ciphertext[:-1])) is None
-    assert decrypt_checkpoint(KEY, replace(encrypted, tag="0" * 64)) is None
+    encrypted = encrypt_checkpoint(DATA_KEY, CHECKPOINT)
+    assert decrypt_checkpoint(DATA_KEY, encrypted) == CHECKPOINT and b"north" not in encrypted.ciphertext
+    assert decrypt_checkpoint(DataKey(1, b"x" * 32), encrypted) is None
+    assert decrypt_checkpoint(DATA_KEY, replace(encrypted, ciphertext=encrypted.ciphertext[:-1])) is None
+    assert decrypt_checkpoint(DATA_KEY, replace(encrypted, tag="0" * 64)) is None
 
 
 def test_size_shows_no_offense_and_no_name() -> None:
@@ -35,14 +35,14 @@ def test_size_shows_no_offense_and_no_name() -> None:
     changed = replace(
         CHECKPOINT, members=(Member(name),), standings={name: Standing(3)}, history=GateHistory({name: 70_000})
     )
-    assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (CHECKPOINT, changed)}) == 1
+    assert len({len(encrypt_checkpoint(DATA_KEY, item).ciphertext) for item in (CHECKPOINT, changed)}) == 1
 
 
 def test_size_shows_no_name_for_any_revision_count() -> None:
     for revision_count in range(CHECKPOINT_REVISION_COUNT + 1):
         checkpoint = replace(CHECKPOINT, revisions=(GENESIS,) * revision_count)
         changed = replace(checkpoint, members=(Member("n" * 128),), standings={"n" * 128: Standing(3)})
-        assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (checkpoint, changed)}) == 1
+        assert len({len(encrypt_checkpoint(DATA_KEY, item).ciphertext) for item in (checkpoint, changed)}) == 1
 
 
 def test_merge_keeps_the_newest_key_and_every_revocation_in_any_order() -> None:

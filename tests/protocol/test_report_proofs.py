@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import IntegrityError
@@ -10,7 +11,6 @@ from coframe.protocol.members import Standing
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.rounds import Receipt, RoundReport
-from coframe.protocol.signatures import SigningKey
 from tests.release import vectors
 
 
@@ -116,7 +116,7 @@ def test_sizes_of_rosters_and_reports_do_not_tell_which_site_is_absent() -> None
     names, roster_sizes, report_sizes = ["site" + "x" * length for length in range(20)], set(), set()
     for absent_name in names:
         present = [name for name in names if name != absent_name]
-        roster = VERSION_3_RECORDS.build_roster(dict.fromkeys(present, vectors.KEY.public_key), vectors.KEY)
+        roster = VERSION_3_RECORDS.build_roster(dict.fromkeys(present, vectors.KEY.public_key), vectors.DATA_KEY)
         roster_sizes.add(len(encode_message(roster)))
         report_sizes.add(
             len(encode_message(VERSION_3_RECORDS.complete_report(build_report(present), {absent_name: 1})))
@@ -127,7 +127,7 @@ def test_sizes_of_rosters_and_reports_do_not_tell_which_site_is_absent() -> None
 def test_hashes_of_rosters_and_reports_do_not_confirm_a_guess() -> None:
     keys, report = {"north": vectors.KEY.public_key}, build_report([])
     first, second, guess = (
-        VERSION_3_RECORDS.build_roster(keys, key) for key in (vectors.KEY, vectors.KEY, SigningKey.generate())
+        VERSION_3_RECORDS.build_roster(keys, key) for key in (vectors.DATA_KEY, vectors.DATA_KEY, DataKey(1, b"x" * 32))
     )
     assert first == second != guess
     assert VERSION_3_RECORDS.complete_report(report, {}) != VERSION_3_RECORDS.complete_report(report, {})

@@ -51,7 +51,7 @@ from coframe.testbed import history
 from coframe.testbed.summary import Summary, write_summary
 from coframe.testbed.workload import Action, RunSpec, Workload
 from tests.release import vectors
-from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
+from tests.release.vectors import DATA_KEY, IDENTITY, KEY, MESSAGES, read_block, read_vector
 
 UNKNOWN_VERSION = "the format version is 5, expected at most 4"
 UNIX_TIME_S = 1_800_000_000
@@ -96,8 +96,8 @@ def test_report_proof(participant: str, expected: Any) -> None:
 
 def test_checkpoint() -> None:
     checkpoint = decode_message(vector := read_vector("backup", "Checkpoint"), Checkpoint)
-    encrypted = encrypt_checkpoint(KEY, checkpoint)
-    assert encode_message(checkpoint) == vector and decrypt_checkpoint(KEY, encrypted) == checkpoint
+    encrypted = encrypt_checkpoint(DATA_KEY, checkpoint)
+    assert encode_message(checkpoint) == vector and decrypt_checkpoint(DATA_KEY, encrypted) == checkpoint
     assert f"{encrypted.tag} {hash_bytes(encrypted.ciphertext)}".encode() == read_vector("backup", "Tag and hash")
 
 

@@ -16,6 +16,7 @@ from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import Message, encode_message, hash_message
 from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.errors import Reason
@@ -53,6 +54,7 @@ FORMATS_DIRECTORY = Path(__file__).parents[2] / "docs" / "formats"
 SEED = bytes(range(32))
 KEY = SigningKey(SEED)
 SECRET = "44" * 32
+DATA_KEY = DataKey(0, KEY.seed)
 IDENTITY = PoolIdentity(KEY.public_key, ("http://127.0.0.1:7400",), None)
 ADMINISTRATOR = Member("admin", Role.ADMINISTRATOR, "11" * 32)
 CONFIG, WEIGHTS = describe_blob(BlobKind.RECORD, 0, b"config"), describe_blob(BlobKind.REVISION, 0, b"weights")

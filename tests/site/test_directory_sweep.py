@@ -138,7 +138,7 @@ async def test_status_without_the_state_file_prints_only_json(pool, site_directo
 
 async def test_damaged_pool_key_is_not_attributed_to_the_state(pool, site_directory, credentials):
     await interrupt_audit(pool, site_directory)
-    identity = replace(credentials.identity, public_key=credentials.identity.public_key[::-1])
+    identity = replace(credentials.identity, pool_id=credentials.identity.pool_id[::-1])
     save_credentials(site_directory, Credentials(identity, credentials.name, credentials.key))
     with pytest.raises(IntegrityError, match=rf"credentials\.json is damaged.* signed by {pool.key.public_key}"):
         read_state(site_directory)

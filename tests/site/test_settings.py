@@ -116,7 +116,7 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
 )
 def test_invalid_proxy_is_refused_without_showing_its_password(proxy, expected):
     with pytest.raises(ConfigError, match=expected) as raised:
-        build_client_options(NetworkSettings(proxy), PoolIdentity(IDENTITY.public_key, IDENTITY.node_urls, "CA"), None)
+        build_client_options(NetworkSettings(proxy), PoolIdentity(IDENTITY.pool_id, IDENTITY.node_urls, "CA"), None)
     assert "secret" not in str(raised.value)
 
 

@@ -282,7 +282,7 @@ async def test_proxy_refusal_is_named_without_the_password(credentials):
     async with await asyncio.start_server(refuse_tunnel, "127.0.0.1", 0) as server:
         proxy = f"http://operator:hunter2@127.0.0.1:{server.sockets[0].getsockname()[1]}"
         node_urls = (credentials.identity.node_urls[0].replace("http:", "https:"),)
-        identity = PoolIdentity(credentials.identity.public_key, node_urls, None)
+        identity = PoolIdentity(credentials.identity.pool_id, node_urls, None)
         async with PoolClient(Credentials(identity, "dock", credentials.key), ClientOptions(0, proxy)) as client:
             with pytest.raises(UnavailableError, match="407") as caught:
                 await client.get_head()

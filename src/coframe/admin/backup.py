@@ -72,7 +72,7 @@ class BackupManifest(HashedMessage, frozen=True):
             )
             signed = Signed(state, self.signature)
             try:
-                verify_message(signed, self.history.pool)
+                self.history.trust_root.verify_message(signed)
             except RefusalError as error:
                 raise IntegrityError("the backup's members or settings are not those that the pool signed") from error
 
@@ -285,7 +285,7 @@ async def _fetch_opened_round(client: PoolClient) -> int:
 
 async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature]:
     signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
-    return verify_message(signed, client.credentials.identity.public_key), signed.signature
+    return verify_message(signed, client.credentials.identity.pool_id), signed.signature
 
 
 async def _fetch_read_only_message(client: PoolClient) -> str | None:

@@ -88,8 +88,8 @@ def _write_node(
 
 
 def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
-    actual = list_node_directories(pool_directory)[0].load_pool_record().identity.public_key
-    if actual != (expected := client.credentials.identity.public_key):
+    actual = list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
+    if actual != (expected := client.credentials.identity.pool_id):
         raise CoframeError(f"{pool_directory} is of pool {actual}, but the credentials are of pool {expected}")
     load_authorities(pool_directory)
 
@@ -142,7 +142,7 @@ def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
     partial_paths = {directory.keys_directory, directory.restored_marker_path, *directory.path.glob(".*.tmp")}
     if directory.path.is_dir() and partial_paths.issuperset(directory.path.rglob("*")):
         return
-    if not record_path.is_file() or directory.load_pool_record().identity.public_key != pool:
+    if not record_path.is_file() or directory.load_pool_record().identity.pool_id != pool:
         check_empty_directory(directory.path)
 
 
@@ -171,7 +171,7 @@ async def add_nodes(
     target += [allocate_loopback_address() for _ in range(node_count - len(target))]
     paths = {index: get_node_directory(pool_directory, index) for index in range(first_index, node_count)}
     for path in paths.values():
-        _check_unused_directory(NodeDirectory(path), client.credentials.identity.public_key)
+        _check_unused_directory(NodeDirectory(path), client.credentials.identity.pool_id)
     running = await fetch_node_storage(client)
     options = {node_index: _choose_settings(pool_directory, node_index, running) for node_index in paths}
     node_set = await _request_target(client, pool_directory, current, tuple(target))
@@ -250,7 +250,7 @@ def _check_output_directory(pool_directory: Path, output_directory: Path) -> Non
     output = NodeDirectory(output_directory)
     if (output_directory / INCOMPLETE_MARKER_NAME).exists() and not output.data_directory.exists():
         if output.pool_record_path.exists():
-            pool = list_node_directories(pool_directory)[0].load_pool_record().identity.public_key
+            pool = list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
             _check_unused_directory(output, pool)
     else:
         check_empty_directory(output_directory)

@@ -198,7 +198,7 @@ def create_pool(
         create_authority(f"Coframe API authority {pool_key.public_key[:16]}"), create_node_authority()
     )
     identity = PoolIdentity(
-        public_key=pool_key.public_key,
+        pool_id=pool_key.public_key,
         node_urls=tuple(settings.get_api_url(settings.node_index) for settings in all_settings),
         ca_certificate=authorities.api.encode_certificate().decode() if tls else None,
     )

@@ -34,6 +34,7 @@ from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import KeyChange, Member, Role
@@ -172,8 +173,8 @@ def restore_pool(
     incomplete_paths = _list_incomplete_output(output_directory, pool_directory, backup.manifest.history.pool)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
-    if record.identity.public_key != pool:
-        raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
+    if record.identity.pool_id != pool:
+        raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.pool_id}")
     backup.manifest.verify_signature()
     has_marker = (pool_directory / ADMIN_DIRECTORY_NAME / SIGNED_BACKUPS_FILE_NAME).exists()
     expects_signature = has_marker or _has_signing_format(backup)
@@ -183,9 +184,9 @@ def restore_pool(
             "have been changed; if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
     all_settings = read_target_settings(pool_directory, node_count)
-    pool_key = SigningKey(bytes.fromhex(first_node.load_secrets().signing_key))
+    data_key = DataKey(0, bytes.fromhex(first_node.load_secrets().signing_key))
     encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
-    members = _recover_members(backup, decrypt_checkpoint(pool_key, encrypted) if encrypted else None)
+    members = _recover_members(backup, decrypt_checkpoint(data_key, encrypted) if encrypted else None)
     credentials, administrator = _choose_administrator(
         members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.manifest.opened_round
     )

@@ -55,9 +55,9 @@ def export_revision(
 async def _export_from_pool(client: PoolClient, directory: Path, number: int | None) -> Export:
     revision = await fetch_revision(client, number)
     site_directory = directory if (await client.get_member()).role == Role.SITE else None
-    config, pool_key = await PoolCache().get_revision_config(client, revision), client.credentials.identity.public_key
+    config, pool_id = await PoolCache().get_revision_config(client, revision), client.credentials.identity.pool_id
     round_config = None if site_directory is None else await find_round_config(client)
-    return await _build_export(pool_key, revision, config, client.download_blob, site_directory, round_config)
+    return await _build_export(pool_id, revision, config, client.download_blob, site_directory, round_config)
 
 
 async def _export_from_bundle(directory: Path, number: int | None) -> Export:

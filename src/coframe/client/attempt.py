@@ -158,7 +158,7 @@ class Attempt:
         body = memoryview(request.body if request.message is None else encode_message(request.message)).cast("B")
         is_signed = request.is_body_signed and request.method != "GET"
         body_hash = (request.body_hash or hash_bytes(body)) if is_signed else None
-        claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
+        claim = RequestClaim(credentials.identity.pool_id, request.method, request.target, body_hash)
         headers = {"Authorization": build_authorization(credentials.key, claim)}
         headers |= build_interim_headers(interval_s := max(1, int(self._client.idle_timeout_s / 3)))
         if self.is_download:

@@ -13,6 +13,7 @@ from coframe.protocol.encoding import Digest, Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import MemberName, PoolIdentity
 from coframe.protocol.signatures import SigningKey
+from coframe.protocol.trust import TrustRoot
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
@@ -29,6 +30,10 @@ class Credentials:
     identity: PoolIdentity
     name: str
     key: SigningKey
+
+    @property
+    def trust_root(self) -> TrustRoot:
+        return TrustRoot(self.identity.pool_id)
 
     def with_node_urls(self, node_urls: tuple[str, ...]) -> "Credentials":
         return Credentials(replace(self.identity, node_urls=node_urls), self.name, self.key)

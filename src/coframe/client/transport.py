@@ -36,7 +36,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
-from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.signatures import Signed
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
@@ -56,6 +56,7 @@ class PoolClient:
 
     def __init__(self, credentials: Credentials, options: ClientOptions | None = None) -> None:
         self.credentials = credentials
+        self.trust_root = credentials.trust_root
         self.connection = Connection(credentials, options or ClientOptions())
 
     async def __aenter__(self) -> Self:
@@ -82,11 +83,11 @@ class PoolClient:
         """Return the newest round, after waiting up to ``wait_ms`` for one whose number exceeds ``after``."""
         target = f"/v1/round?after={after}&wait_ms={wait_ms}&version={FORMAT_VERSION}"
         status = await self.request("GET", target, RoundStatus)
-        self._verify_signatures(status.record)
+        await self.verify_signatures(status.record)
         return status
 
     async def send_commitment(self, commitment: Signed[Commitment]) -> SubmissionStatus:
-        return self._verify_status(await self._send_request(_build_commitment_request(commitment)))
+        return await self._verify_status(await self._send_request(_build_commitment_request(commitment)))
 
     async def submit_payload(
         self, commitment: Signed[Commitment], payload: Bytes, before_chunk: UploadHook | None = None
@@ -109,7 +110,7 @@ class PoolClient:
                 raise UnavailableError("the node received the payload but returned no receipt")
             return status
 
-        return self._verify_status(await self.connection.run_operation(upload_remainder))
+        return await self._verify_status(await self.connection.run_operation(upload_remainder))
 
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
         """After a failure, the answer is sent again only while its challenge is open. Those attempts resume."""
@@ -144,10 +145,10 @@ class PoolClient:
             is_retry = True
             return await send_request(attempt, Request("PUT", target, SubmissionStatus, body=answer))
 
-        return self._verify_status(await self.connection.run_operation(send_while_open))
+        return await self._verify_status(await self.connection.run_operation(send_while_open))
 
     async def get_submission(self, round_number: int) -> SubmissionStatus:
-        return self._verify_status(await self._send_request(_build_status_request(round_number)))
+        return await self._verify_status(await self._send_request(_build_status_request(round_number)))
 
     async def get_outcome(self, round_number: int, wait_ms: int = 0) -> RoundOutcome | None:
         """Return None if the round has not ended within ``wait_ms``."""
@@ -155,7 +156,7 @@ class PoolClient:
         outcome: RoundOutcome | None = await self._send_request(request)
         if outcome is not None:
             receipt = None if outcome.submission is None else outcome.submission.receipt
-            self._verify_signatures(outcome.result, outcome.revision, receipt)
+            await self.verify_signatures(outcome.result, outcome.revision, receipt)
         return outcome
 
     async def get_roster_entry(self, round_number: int) -> RosterEntry:
@@ -190,7 +191,7 @@ class PoolClient:
 
     async def get_head(self) -> Signed[Revision]:
         head = await self.request("GET", "/v1/head", Signed[Revision])
-        self._verify_signatures(head)
+        await self.verify_signatures(head)
         return head
 
     async def list_revisions(self, start: int = 0, limit: int | None = None) -> list[Signed[Revision]]:
@@ -299,22 +300,23 @@ class PoolClient:
         while limit is None or len(items) < limit:
             page_size = MAX_PAGE_SIZE if limit is None else min(MAX_PAGE_SIZE, limit - len(items))
             page = await self.request("GET", f"{path}?start={start}&limit={page_size}", page_type)
-            self._verify_signatures(*page)
+            await self.verify_signatures(*page)
             items += page
             if len(page) < page_size:
                 break
             start = get_number(page[-1].message) + 1
         return items
 
-    def _verify_status(self, status: SubmissionStatus) -> SubmissionStatus:
-        self._verify_signatures(status.receipt)
+    async def _verify_status(self, status: SubmissionStatus) -> SubmissionStatus:
+        await self.verify_signatures(status.receipt)
         return status
 
-    def _verify_signatures(self, *messages: Signed[Any] | None) -> None:
+    async def verify_signatures(self, *messages: Signed[Any] | None) -> None:
+        """Raise ``IntegrityError`` unless keys that are valid now signed ``messages``."""
         for signed in messages:
             if signed is not None:
                 try:
-                    verify_message(signed, self.credentials.identity.public_key)
+                    self.trust_root.verify_message(signed)
                 except RefusalError as error:
                     raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
 

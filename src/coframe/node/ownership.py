@@ -155,7 +155,7 @@ def _check_owner(path: Path, actual: DiskOwner, expected: DiskOwner) -> None:
 
 def _build_owner(directory: NodeDirectory, node_index: int) -> DiskOwner:
     token_hash = hash_bytes(directory.load_secrets().peer_token.encode())
-    return DiskOwner(directory.load_pool_record().identity.public_key, token_hash, node_index)
+    return DiskOwner(directory.load_pool_record().identity.pool_id, token_hash, node_index)
 
 
 def _list_volumes(directory: NodeDirectory) -> tuple[Path, ...]:

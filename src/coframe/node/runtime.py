@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node.etcd.supervisor_calls import ReplicaFallback
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, load_settings, read_node_set, read_settings
 from coframe.node.state.node_set import fence_worker
@@ -37,7 +38,7 @@ class NodeRuntime:
     genesis: Revision
     administrator: Member
     initial_last_round: int | None
-    signing_key: SigningKey
+    keys: NodeKeys
     peer_token: str = field(repr=False)
     api_ssl_context: ssl.SSLContext | None
     peer_server_ssl_context: ssl.SSLContext | None
@@ -95,7 +96,7 @@ async def open_runtime(node_directory: Path) -> AsyncIterator[NodeRuntime]:
             genesis=record.genesis,
             administrator=record.administrator,
             initial_last_round=record.initial_last_round,
-            signing_key=SigningKey(bytes.fromhex(secrets.signing_key)),
+            keys=NodeKeys(SigningKey(bytes.fromhex(secrets.signing_key))),
             peer_token=secrets.peer_token,
             api_ssl_context=directory.create_api_context() if settings.tls else None,
             peer_server_ssl_context=network.server_ssl_context,

@@ -84,5 +84,5 @@ def check_node_files(directory: NodeDirectory, settings: NodeSettings) -> None:
     _check_addresses(directory, settings)
     _check_certificate(directory, settings)
     actual = SigningKey(bytes.fromhex(directory.load_secrets().signing_key)).public_key
-    if actual != (expected := directory.load_pool_record().identity.public_key):
+    if actual != (expected := directory.load_pool_record().identity.pool_id):
         raise CoframeError(f"{directory.secrets_path} has the key of pool {actual}, expected that of pool {expected}")

@@ -1,6 +1,6 @@
 """The members, standings and settings, as sites and administrators keep them for a restore.
 
-Only the holder of the pool's key can read or make a checkpoint. See journal/restore.md.
+Only the holder of the data key can read or make a checkpoint. See journal/restore.md.
 """
 
 from collections.abc import Iterable, Mapping
@@ -11,19 +11,18 @@ from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import (
     Count,
     Digest,
     Message,
     decode_message,
-    derive_bytes,
     encode_message,
 )
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, MemberName, Role, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
-from coframe.protocol.signatures import SigningKey
 
 # Of the encoded ``EncryptedCheckpoint``. It is a client's limit for a reply, so any stored checkpoint can be sent back.
 MAX_CHECKPOINT_SIZE = 64 << 20
@@ -66,27 +65,27 @@ class EncryptedCheckpoint(Message, frozen=True):
     ciphertext: bytes
 
 
-def compute_tag(pool_key: SigningKey, checkpoint: Checkpoint) -> str:
-    return derive_bytes("checkpoint tag", pool_key.seed, encode_message(checkpoint)).hex()
+def compute_tag(data_key: DataKey, checkpoint: Checkpoint) -> str:
+    return data_key.derive_bytes("checkpoint tag", encode_message(checkpoint)).hex()
 
 
-def _create_cipher(pool_key: SigningKey, tag: str) -> ChaCha20Poly1305:
-    return ChaCha20Poly1305(derive_bytes("checkpoint key", pool_key.seed, bytes.fromhex(tag)))
+def _create_cipher(data_key: DataKey, tag: str) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(data_key.derive_bytes("checkpoint key", bytes.fromhex(tag)))
 
 
-def encrypt_checkpoint(pool_key: SigningKey, checkpoint: Checkpoint) -> EncryptedCheckpoint:
-    tag, content = compute_tag(pool_key, checkpoint), encode_message(checkpoint)
+def encrypt_checkpoint(data_key: DataKey, checkpoint: Checkpoint) -> EncryptedCheckpoint:
+    tag, content = compute_tag(data_key, checkpoint), encode_message(checkpoint)
     block_size = PADDING_BYTES_PER_MEMBER * (len(checkpoint.members) + PADDING_MEMBER_MARGIN)
     # Sites know the size of the headers, so a block boundary that moved with it would show the size of the rest.
     private_size = len(encode_message(replace(checkpoint, revisions=UNSET)))
     padded = content + b" " * (-private_size % block_size)
-    return EncryptedCheckpoint(tag, _create_cipher(pool_key, tag).encrypt(_NONCE, padded, None))
+    return EncryptedCheckpoint(tag, _create_cipher(data_key, tag).encrypt(_NONCE, padded, None))
 
 
-def decrypt_checkpoint(pool_key: SigningKey, encrypted: EncryptedCheckpoint) -> Checkpoint | None:
+def decrypt_checkpoint(data_key: DataKey, encrypted: EncryptedCheckpoint) -> Checkpoint | None:
     """Return None if ``encrypted`` is damaged, or of another pool."""
     try:
-        padded = _create_cipher(pool_key, encrypted.tag).decrypt(_NONCE, encrypted.ciphertext, None)
+        padded = _create_cipher(data_key, encrypted.tag).decrypt(_NONCE, encrypted.ciphertext, None)
     except InvalidTag:
         return None
     return decode_message(padded.rstrip(b" "), Checkpoint)

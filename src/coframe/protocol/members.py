@@ -36,7 +36,7 @@ class Role(StrEnum):
 class PoolIdentity(Message, frozen=True):
     """What a client needs to reach a pool and to verify its replies."""
 
-    public_key: Digest  # Signs round records, receipts, revisions and round results. Also identifies the pool.
+    pool_id: Digest = msgspec.field(name="public_key")
     node_urls: tuple[str, ...]
     ca_certificate: str | None  # PEM; None if the pool runs without TLS.
     version: Literal[1] = 1

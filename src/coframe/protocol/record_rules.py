@@ -10,7 +10,8 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
+from coframe.protocol.data_keys import DataKey
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import Roster, Standing
@@ -25,7 +26,6 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
 )
-from coframe.protocol.signatures import SigningKey
 from coframe.protocol.standings import VERSION_3_FORGERY_REASONS, update_standings, update_standings_with_timeouts
 
 # A restricted blob is padded to a multiple of this many bytes times its number of sites plus PADDING_SITE_MARGIN.
@@ -61,12 +61,12 @@ class RecordRules:
     hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
     records_reverts: bool = False  # Whether a record marks a revert and has ages, and a revision has ``age``.
 
-    def build_roster(self, public_keys: dict[str, str], pool_key: SigningKey) -> Roster:
+    def build_roster(self, public_keys: dict[str, str], data_key: DataKey) -> Roster:
         """The same keys give the same roster, so it is stored and copied only when it changes."""
         roster = Roster(public_keys)
         if not self.hides_sites:
             return roster
-        salt = derive_bytes("roster salt", pool_key.seed, encode_message(roster)).hex()
+        salt = data_key.derive_bytes("roster salt", encode_message(roster)).hex()
         return _add_salt(replace(roster, version=3), salt, len(public_keys), ROSTER_PADDING_BYTES)
 
     def redact_record(self, record: RoundRecord) -> RoundRecord:

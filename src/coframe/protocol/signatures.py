@@ -22,7 +22,7 @@ class Signed(Message, Generic[MessageT], frozen=True):
 
 
 class SigningKey:
-    """An Ed25519 private key. Signing is deterministic, so every node produces the same signature."""
+    """An Ed25519 private key."""
 
     def __init__(self, seed: bytes) -> None:
         self.seed = seed
@@ -35,6 +35,16 @@ class SigningKey:
 
     def sign_message(self, message: MessageT) -> Signed[MessageT]:
         return Signed(message, self._private_key.sign(bytes.fromhex(hash_message(message))).hex())
+
+
+class Signer:
+    """Signs for the pool. Two nodes' signatures of one message differ, so compare messages, never ``Signed`` values."""
+
+    def __init__(self, key: SigningKey) -> None:
+        self._key = key
+
+    def sign_message(self, message: MessageT) -> Signed[MessageT]:
+        return self._key.sign_message(message)
 
 
 def verify_message(signed: Signed[MessageT], public_key: str) -> MessageT:

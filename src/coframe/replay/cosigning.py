@@ -27,10 +27,10 @@ def load_own_cosignature(directory: Path, credentials: Credentials) -> Signed[Co
     signed = read_message_file(path, Signed[Cosignature])
     with locate_errors(f"{path} is damaged"):
         cosignature = verify_message(signed, signed.message.public_key)
-    if (cosignature.pool, cosignature.auditor) != (credentials.identity.public_key, credentials.name):
+    if (cosignature.pool, cosignature.auditor) != (credentials.identity.pool_id, credentials.name):
         raise IntegrityError(
             f"{path} is of auditor {cosignature.auditor!r} in pool {cosignature.pool[:16]}, expected "
-            f"{credentials.name!r} in pool {credentials.identity.public_key[:16]}; move it out of the directory"
+            f"{credentials.name!r} in pool {credentials.identity.pool_id[:16]}; move it out of the directory"
         )
     return signed
 

@@ -58,10 +58,10 @@ def check_chain(history: PoolHistory) -> None:
     """Check the pool's signatures, the parent links, and that each published revision has exactly one round."""
     if not history.revisions:
         raise IntegrityError("the history has no genesis revision")
-    parent_hash = ZERO_DIGEST
+    trust_root, parent_hash = history.trust_root, ZERO_DIGEST
     for number, signed_revision in enumerate(history.revisions):
         with locate_errors(f"revision {number}"):
-            revision = verify_message(signed_revision, history.pool)
+            revision = trust_root.verify_message(signed_revision)
             require_equal("the number", revision.number, number)
             require_equal("the parent hash", revision.parent_hash, parent_hash)
         parent_hash = hash_message(revision)
@@ -70,7 +70,7 @@ def check_chain(history: PoolHistory) -> None:
     head = sum(revision.message.round_number < first_round for revision in history.revisions[1:])
     for round_number, signed_result in enumerate(history.results, first_round):
         with locate_errors(f"round {round_number}"):
-            result = verify_message(signed_result, history.pool)
+            result = trust_root.verify_message(signed_result)
             require_equal("the result's round number", result.round_number, round_number)
             if result.skip is None or (is_round_lost(result) and result.head_revision > head):
                 head += 1

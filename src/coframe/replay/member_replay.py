@@ -64,7 +64,7 @@ def _require_expected(name: str, actual: str, expected: str | None) -> None:
 async def resume_replay(client: PoolClient, directory: Path, expectations: Expectations) -> int:
     """Return the last round that this member has cosigned, or 0, once the pool's chain is seen to still have it."""
     credentials = client.credentials
-    _require_expected("pool key", credentials.identity.public_key, expectations.pool_key)
+    _require_expected("pool key", credentials.identity.pool_id, expectations.pool_key)
     if (await client.get_member()).role != Role.AUDITOR:  # Only an auditor's file records the member's own replay.
         return 0
     if (signed := load_own_cosignature(directory, credentials)) is None or not signed.message.round_number:

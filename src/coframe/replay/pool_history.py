@@ -8,6 +8,7 @@ from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TrustRoot
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the completed and the total number of rounds, blobs or deltas."""
@@ -19,6 +20,10 @@ class PoolHistory(Message, frozen=True):
     pool: Digest
     revisions: tuple[Signed[Revision], ...]
     results: tuple[Signed[RoundResult], ...]
+
+    @property
+    def trust_root(self) -> TrustRoot:
+        return TrustRoot(self.pool)
 
     @property
     def first_round(self) -> int:
@@ -68,4 +73,4 @@ async def fetch_history(client: PoolClient, first_round: int = 1, last_round: in
     revisions = await client.list_revisions(0, revision_count)
     if len(revisions) < revision_count:
         raise UnavailableError(f"the node has {len(revisions)} revisions, expected {revision_count}")
-    return PoolHistory(client.credentials.identity.public_key, tuple(revisions), tuple(results))
+    return PoolHistory(client.credentials.identity.pool_id, tuple(revisions), tuple(results))

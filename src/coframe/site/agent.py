@@ -368,7 +368,7 @@ class SiteAgent:
                     await self._start_revision_jobs(site, contributor, config, assets, weights)
             if needs_export:
                 layout = await asyncio.to_thread(contributor.logs.resolve_layout, assets.stem)
-                metadata = describe_revision(site.pool.credentials.identity.public_key, head.number, hash_message(head))
+                metadata = describe_revision(site.pool.credentials.identity.pool_id, head.number, hash_message(head))
                 self._export_writer.revision = ExportedRevision(config.model, assets, weights, layout, metadata)
                 self._exported_revision = head.number
             await self._export_writer.update_export()
@@ -385,10 +385,10 @@ class SiteAgent:
         except DisclosureError:
             may_report = False
         model = replace(model, on_step=contributor.gate.wait_while_suspended)
-        pool_key = site.pool.credentials.identity.public_key
+        pool_id = site.pool.credentials.identity.pool_id
         if self._has_ended_round:
-            self._revision_jobs.submit_revision(model, pool_key, hash_message(head), may_report)
+            self._revision_jobs.submit_revision(model, pool_id, hash_message(head), may_report)
             self._scored_revision = head.number
         else:
-            self._revision_jobs.submit_tuning(model, pool_key, hash_message(head))
+            self._revision_jobs.submit_tuning(model, pool_id, hash_message(head))
             self._needs_tuning = False

@@ -53,10 +53,10 @@ async def join_pool(
     create_directory(directory, PRIVATE_DIRECTORY_MODE)
     async with _lock_key_change(directory):
         current = load_credentials(directory) if (directory / CREDENTIALS_FILE_NAME).exists() else None
-        if current and (current.identity.public_key, current.name) != (invitation.identity.public_key, invitation.name):
+        if current and (current.identity.pool_id, current.name) != (invitation.identity.pool_id, invitation.name):
             raise CoframeError(
-                f"{directory} belongs to {current.name!r} in pool {current.identity.public_key[:16]}, but the "
-                f"invitation is for {invitation.name!r} in pool {invitation.identity.public_key[:16]}; "
+                f"{directory} belongs to {current.name!r} in pool {current.identity.pool_id[:16]}, but the "
+                f"invitation is for {invitation.name!r} in pool {invitation.identity.pool_id[:16]}; "
                 "choose another directory"
             )
 
@@ -92,7 +92,7 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
     async with _lock_key_change(directory):
         current, has_earlier_key = load_credentials(directory), (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
         following = _prepare_next_credentials(directory, current.identity, current.name)
-        rotation = KeyRotation(current.identity.public_key, current.name, following.key.public_key)
+        rotation = KeyRotation(current.identity.pool_id, current.name, following.key.public_key)
         try:
             async with PoolClient(current, options) as client:
                 await recover_key(client, directory)
@@ -114,7 +114,7 @@ async def complete_key_change(directory: Path, options: ClientOptions | None = N
         if not (directory / NEXT_CREDENTIALS_FILE_NAME).exists():
             return False
         current, following = load_credentials(directory), load_credentials(directory, NEXT_CREDENTIALS_FILE_NAME)
-        if (current.identity.public_key, current.name) != (following.identity.public_key, following.name):
+        if (current.identity.pool_id, current.name) != (following.identity.pool_id, following.name):
             return False
         try:
             await _activate_accepted_key(directory, following, options)
@@ -137,7 +137,7 @@ def _prepare_next_credentials(directory: Path, identity: PoolIdentity, name: str
     key = SigningKey.generate()
     if (directory / NEXT_CREDENTIALS_FILE_NAME).exists():
         earlier = load_credentials(directory, NEXT_CREDENTIALS_FILE_NAME)
-        if (earlier.identity.public_key, earlier.name) == (identity.public_key, name):
+        if (earlier.identity.pool_id, earlier.name) == (identity.pool_id, name):
             key = earlier.key
     credentials = Credentials(identity, name, key)
     save_credentials(directory, credentials, NEXT_CREDENTIALS_FILE_NAME)

@@ -17,8 +17,9 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.protocol.rounds import Revision, RoundRecord
-from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.signatures import Signed
 from coframe.protocol.tolerant_decoding import decode_tolerantly
+from coframe.protocol.trust import TrustRoot
 from coframe.site.checkpoint_file import send_checkpoint
 from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
@@ -45,8 +46,7 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     state = await asyncio.to_thread(read_state, directory)
     # Older weights are offered once, because a pending revert or the best revision may need them.
     first_number = status.weights_revision + 1 if status.has_reported else 1
-    pool_key = pool.credentials.identity.public_key
-    revisions = await asyncio.to_thread(dict, _read_revisions(directory, first_number, pool_key))
+    revisions = await asyncio.to_thread(dict, _read_revisions(directory, first_number, pool.trust_root))
     if state.head is not None and state.head.message.number >= first_number:
         revisions[state.head.message.number] = state.head
 
@@ -69,13 +69,15 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     return True
 
 
-def _read_revisions(directory: Path, first_number: int, pool_key: str) -> Iterator[tuple[int, Signed[Revision]]]:
+def _read_revisions(
+    directory: Path, first_number: int, trust_root: TrustRoot
+) -> Iterator[tuple[int, Signed[Revision]]]:
     with suppress(FileNotFoundError), (get_work_directory(directory) / REVISIONS_FILE_NAME).open("rb") as file:
         for line in file:
             with suppress(CoframeError):  # The file is not fsynced, and other sites fill a gap.
                 signed = decode_tolerantly(line, Signed[Revision])
                 if signed.message.number >= first_number:
-                    yield verify_message(signed, pool_key).number, signed
+                    yield trust_root.verify_stored_message(signed).number, signed
 
 
 def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster | None:

@@ -138,7 +138,7 @@ async def write_tuned_revision(
     is_other_data: bool = False,
 ) -> TuningResult:
     """Raises ``LogError`` if the site has too few episodes to hold some out."""
-    cache, pool_key = PoolCache(), pool.credentials.identity.public_key
+    cache, pool_id = PoolCache(), pool.credentials.identity.pool_id
     config = await cache.get_revision_config(pool, revision)
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
@@ -152,11 +152,11 @@ async def write_tuned_revision(
         if source.held_out_episode_count:  # Otherwise `fine_tune` fails at once.
             source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
         tuned = model.fine_tune()
-    content = model.encode_export(pool_key, hash_message(revision), tuned)
+    content = model.encode_export(pool_id, hash_message(revision), tuned)
     write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
     return TuningResult(
         path,
-        pool_key,
+        pool_id,
         revision.number,
         hash_message(revision),
         tuned.published_ratio,

@@ -47,14 +47,14 @@ class RevisionJobs:
         self._reporting = LatestJobRunner("the error report was not sent")
         self._tuning = LatestJobRunner("the tuned export was not updated")
 
-    def submit_revision(self, model: SiteModel, pool_key: str, revision_hash: str, may_report: bool) -> None:
+    def submit_revision(self, model: SiteModel, pool_id: str, revision_hash: str, may_report: bool) -> None:
         """``model.weights`` must not change afterwards. ``may_report`` is false while the site declines rounds."""
         self._scoring.submit_job(partial(self._score_revision, model, may_report))
-        self.submit_tuning(model, pool_key, revision_hash)
+        self.submit_tuning(model, pool_id, revision_hash)
 
-    def submit_tuning(self, model: SiteModel, pool_key: str, revision_hash: str) -> None:
+    def submit_tuning(self, model: SiteModel, pool_id: str, revision_hash: str) -> None:
         if (path := model.settings.tuned_export_path) is not None:
-            self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_key, revision_hash, path))
+            self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_id, revision_hash, path))
 
     async def wait_for_jobs(self) -> None:
         for runner in (self._scoring, self._reporting, self._tuning):
@@ -83,18 +83,18 @@ class RevisionJobs:
 async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
     """Use a client of its own, whose failures do not move the round's requests to another node."""
     credentials = load_credentials(model.directory)
-    report = ErrorReport(credentials.identity.public_key, credentials.name, credentials.key.public_key, history.scores)
+    report = ErrorReport(credentials.identity.pool_id, credentials.name, credentials.key.public_key, history.scores)
     options = build_client_options(model.settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
         await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
 
 
-def _export_tuned(model: SiteModel, pool_key: str, revision_hash: str, path: Path) -> None:
+def _export_tuned(model: SiteModel, pool_id: str, revision_hash: str, path: Path) -> None:
     if model.source.cached_count < DEFAULT_EXAMPLE_COUNT:  # After a start, a rescan or a declined round.
         model.source.start_filling(DEFAULT_EXAMPLE_COUNT, secrets.token_bytes(32))
         model.source.wait_for_refill()
     model.on_step()
     tuned = model.fine_tune()
-    content = model.encode_export(pool_key, revision_hash, tuned)
+    content = model.encode_export(pool_id, revision_hash, tuned)
     write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
     logger.info("tuned export written", revision=model.revision, ratio=round(tuned.tuned_ratio, 3))

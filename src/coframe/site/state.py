@@ -162,7 +162,7 @@ def _check_pool_key(directory: Path, path: Path, record: Signed[RoundRecord] | N
     """A record that is signed by the key that it names is intact, so the operator must not be told to delete it."""
     if record is None or not (credentials_path := directory / CREDENTIALS_FILE_NAME).exists():
         return
-    actual, expected = load_credentials(directory).identity.public_key, record.message.pool
+    actual, expected = load_credentials(directory).identity.pool_id, record.message.pool
     if actual != expected and _is_signed_by(record, expected):
         raise IntegrityError(
             f"{credentials_path} is damaged or belongs to another pool: its public_key is {actual}, but {path} is "
@@ -235,9 +235,11 @@ def _find_forgery(directory: Path, messages: Iterable[Signed[Any] | None]) -> st
     """A stored message is evidence against the pool only if the pool signed it."""
     if not (directory / CREDENTIALS_FILE_NAME).exists():  # A simulated site keeps its credentials in memory.
         return None
-    pool_key = load_credentials(directory).identity.public_key
+    trust_root = load_credentials(directory).trust_root
     for signed in filter(None, messages):
-        if not _is_signed_by(signed, pool_key):
+        try:
+            trust_root.verify_stored_message(signed)
+        except RefusalError:
             name = type(signed.message).__name__
             return f"a {name} is not signed by the pool's key in {directory / CREDENTIALS_FILE_NAME}"
     return None

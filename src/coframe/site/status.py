@@ -64,7 +64,7 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
     history = load_record(directory, ScoreHistory)
     return SiteStatus(
         credentials.name,
-        credentials.identity.public_key,
+        credentials.identity.pool_id,
         is_directory_locked(directory),
         None if head is None else head.number,
         None if head is None else hash_message(head),

@@ -75,13 +75,13 @@ class Simulation:
     async def start_sites(self) -> None:
         first_round = await enroll_workload(self.client, self.workload)
         unix_time_s = time.time() - self.barrier.get_time()
-        pool_key = self.client.credentials.identity.public_key
+        pool_id = self.client.credentials.identity.pool_id
         self._recorder.record_event(
             RunStarted(
                 time_s=0,
                 version=1,
                 unix_time_s=unix_time_s,
-                pool=pool_key,
+                pool=pool_id,
                 first_round=first_round,
                 workload=self.workload,
             )

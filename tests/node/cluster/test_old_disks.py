@@ -17,6 +17,7 @@ from coframe.node.state.ledger import READ_ONLY_KEY, SETTINGS_KEY, STATE_KEY
 from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
 from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.checkpoints import EncryptedCheckpoint, decrypt_checkpoint, encrypt_checkpoint
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
@@ -247,7 +248,7 @@ async def test_the_override_on_disks_from_before_a_restore_keeps_a_later_revocat
             await run_command(cluster.directory, "revoke", "b")
             await update_checkpoint(pool.administrator, tmp_path)
         if case == "earlier_release":  # Its restore stores no identifier.
-            key = SigningKey(bytes.fromhex(cluster.get_node_directory(0).load_secrets().signing_key))
+            key = DataKey(0, bytes.fromhex(cluster.get_node_directory(0).load_secrets().signing_key))
             checkpoint = replace(decrypt_checkpoint(key, load_checkpoint(tmp_path)), restore_ids=UNSET)
             save_checkpoint(tmp_path, encrypt_checkpoint(key, checkpoint))
 

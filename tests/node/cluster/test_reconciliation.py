@@ -21,6 +21,7 @@ from coframe.client.transport import PoolClient
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.checkpoints import decrypt_checkpoint, encrypt_checkpoint
+from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member
@@ -130,7 +131,7 @@ async def test_revoked_site_is_awaited_for_the_best_revision_of_a_checkpoint_of_
         await back_up_pool(pool)
         await pool.run_round(1)
         await run_command(pool.directory, "revoke", "a")
-    key, directory = load_pool_key(pool), pool.directory / "admin"
+    key, directory = DataKey(0, load_pool_key(pool).seed), pool.directory / "admin"
     checkpoint = decrypt_checkpoint(key, load_checkpoint(directory))
     checkpoint = replace(checkpoint, best_revision=1, head_revision=UNSET, revisions=UNSET)
     save_checkpoint(directory, encrypt_checkpoint(key, checkpoint))
@@ -380,7 +381,7 @@ async def test_lost_upgrade_and_its_settings_are_recovered_with_existing_assets(
             await back_up_pool(pool)
             await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=200")
             await run_command(pool.directory, "upgrade", "--force")
-        key = load_pool_key(pool)
+        key = DataKey(0, load_pool_key(pool).seed)
         checkpoint = decrypt_checkpoint(key, load_checkpoint(pool.directory / "admin"))
         config = replace(checkpoint.config, assets=replace(checkpoint.config.assets, digest="0" * 64))
         save_checkpoint(pool.directory / "admin", encrypt_checkpoint(key, replace(checkpoint, config=config)))

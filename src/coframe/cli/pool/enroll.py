@@ -104,7 +104,7 @@ async def _enroll_entries(
             continue
         if entry.public_key is None:
             # ``previous`` has the hash of the invitation that a reissue replaces, so the new token differs from it.
-            parts = identity.public_key.encode(), entry.name.encode(), encode_message(previous) if previous else b""
+            parts = identity.pool_id.encode(), entry.name.encode(), encode_message(previous) if previous else b""
             token = derive_bytes("invitation token", seed, role.encode(), *parts, length=32)
             path = output_directory / _format_file_name(entry.name)
             if (other := invitations.get(path.name)) is not None:

@@ -77,10 +77,10 @@ def initialize_pool(
             f"Mount the archive, and then create this directory once, as the nodes' user: mkdir {path}", err=True
         )
     if as_json:
-        summary = {"pool": identity.public_key, "node_urls": identity.node_urls, "credentials": admin_directory}
+        summary = {"pool": identity.pool_id, "node_urls": identity.node_urls, "credentials": admin_directory}
         print_json(summary | {"storage": estimate})
         return
-    click.echo(f"Created pool {identity.public_key} in {directory}, served at {', '.join(identity.node_urls)}.")
+    click.echo(f"Created pool {identity.pool_id} in {directory}, served at {', '.join(identity.node_urls)}.")
     click.echo(describe_estimate(estimate))
     if is_local(addresses):
         click.echo(f"Start it:      coframe cluster up {shlex.quote(str(directory))}")

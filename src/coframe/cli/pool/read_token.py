@@ -31,7 +31,7 @@ def create_token(
             write_output_file(ca_path, certificate, re.compile(re.escape(certificate) + rb"\s*\Z"))
         # The nodes compare the expiry with their own clocks, which may differ from this machine's.
         expires_at_s = int(await client.request("GET", "/v1/time", int) / 1000 + hours * 3600)
-        token = create_read_token(client.credentials.key, identity.public_key, expires_at_s)
+        token = create_read_token(client.credentials.key, identity.pool_id, expires_at_s)
         if output_path is not None:
             write_output_file(output_path, token.encode(), TOKEN_SIGNATURE, PRIVATE_FILE_MODE)
             reserve_standard_output(output_path)

@@ -130,6 +130,6 @@ def redeem_invitation(
     if as_json:
         print_json(member)
         return
-    click.echo(f"Joined pool {invitation.identity.public_key[:16]} as {member.name} ({member.role}).")
+    click.echo(f"Joined pool {invitation.identity.pool_id[:16]} as {member.name} ({member.role}).")
     if member.role == Role.SITE:
         click.echo(f"Settings: {settings_path}\nNext: coframe site run --directory {shlex.quote(str(directory))}")

@@ -232,7 +232,7 @@ class Admission:
     ) -> SubmissionStatus:
         commitment_hash = hash_message(commitment)
         receipt = Receipt(commitment.round_number, commitment.participant, commitment_hash)
-        signed_receipt = self._runtime.signing_key.sign_message(receipt)
+        signed_receipt = self._runtime.keys.signer.sign_message(receipt)
         return SubmissionStatus(
             commitment_hash, commitment.payload_size, signed_receipt, challenge, verdict and verdict.without_sketch()
         )

@@ -97,7 +97,7 @@ async def translate_errors(
 
 def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes: Iterable[Route]) -> web.Application:
     def verify_request(request: web.Request) -> Call:
-        header, pool = request.headers.get("Authorization", ""), context.runtime.identity.public_key
+        header, pool = request.headers.get("Authorization", ""), context.runtime.identity.pool_id
         return Call(context, request, *verify_authorization(header, pool, request.method, request.raw_path))
 
     async def handle_route(route: Route, request: web.Request) -> web.StreamResponse:

@@ -36,7 +36,7 @@ def _get_page(call: Call) -> tuple[int, int]:
 
 
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
-    return call.context.runtime.signing_key.sign_message((await call.context.view.refresh()).head)
+    return call.context.runtime.keys.signer.sign_message((await call.context.view.refresh()).head)
 
 
 async def get_next_round(call: Call, caller: Member) -> NextRound:
@@ -61,13 +61,13 @@ async def get_next_round(call: Call, caller: Member) -> NextRound:
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
     revisions = await call.context.ledger.list_revisions(*_get_page(call))
-    return list(map(call.context.runtime.signing_key.sign_message, revisions))
+    return list(map(call.context.runtime.keys.signer.sign_message, revisions))
 
 
 async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
     start, limit = _get_page(call)
     results = await call.context.ledger.list_results(max(start, 1), limit)
-    return list(map(call.context.runtime.signing_key.sign_message, results))
+    return list(map(call.context.runtime.keys.signer.sign_message, results))
 
 
 async def get_blob(call: Call, member: Member) -> web.StreamResponse:

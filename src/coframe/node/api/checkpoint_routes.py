@@ -72,7 +72,7 @@ async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | No
         raise UnavailableError("the nodes have restarted, and give no checkpoint until the start check has ended")
 
     async def read_checkpoint() -> EncryptedCheckpoint:
-        return encrypt_checkpoint(context.runtime.signing_key, await _build_checkpoint(context))
+        return encrypt_checkpoint(context.runtime.keys.data_key, await _build_checkpoint(context))
 
     if member.role == Role.SITE:
         state, settings = await context.view.refresh(), await context.ledger.get_settings()
@@ -95,7 +95,7 @@ async def get_backup_state(call: Call, _: Member) -> Signed[BackupState]:
     state = BackupState(
         tuple(await ledger.list_members()), await ledger.get_settings(), opened_round, expired_round, retention
     )
-    return call.context.runtime.signing_key.sign_message(state)
+    return call.context.runtime.keys.signer.sign_message(state)
 
 
 ROUTES = [

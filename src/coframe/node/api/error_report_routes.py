@@ -19,7 +19,7 @@ async def put_error_report(call: Call, member: Member) -> None:
     signed, runtime = await call.read_message(Signed[ErrorReport], MAX_REPORT_SIZE), call.context.runtime
     report = verify_message(signed, call.public_key)
     actual = report.pool, report.site, report.public_key
-    if actual != (expected := (runtime.identity.public_key, member.name, call.public_key)):
+    if actual != (expected := (runtime.identity.pool_id, member.name, call.public_key)):
         raise RefusalError(Reason.FORBIDDEN, f"the error report has pool, site and key {actual}, expected {expected}")
     view = call.context.view
     if report.newest_revision > view.state.head.number and report.newest_revision > (await view.refresh()).head.number:

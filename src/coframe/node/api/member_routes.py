@@ -36,7 +36,7 @@ async def join_pool(call: Call) -> Member:
 
 async def recover_key(call: Call) -> Member:
     signed = await call.read_message(Signed[KeyCertificate], MAX_UNENROLLED_BODY_SIZE)
-    certificate = verify_message(signed, call.context.runtime.identity.public_key)
+    certificate = call.context.runtime.keys.trust_root.verify_message(signed)
     if certificate.public_key != call.public_key:
         message = f"the certificate is for key {certificate.public_key}, but {call.public_key} signed the request"
         raise RefusalError(Reason.UNAUTHENTICATED, message)
@@ -45,7 +45,7 @@ async def recover_key(call: Call) -> Member:
 
 async def get_certificate(call: Call, member: Member) -> Signed[KeyCertificate]:
     certificate = KeyCertificate(member.name, call.public_key, member.get_key_change())
-    return call.context.runtime.signing_key.sign_message(certificate)
+    return call.context.runtime.keys.signer.sign_message(certificate)
 
 
 async def get_time(_call: Call, _: Member) -> int:
@@ -59,7 +59,7 @@ async def get_member(_: Call, member: Member) -> Member:
 async def rotate_key(call: Call, member: Member) -> Member:
     signed = await call.read_message(Signed[KeyRotation])
     rotation = verify_message(signed, signed.message.public_key)
-    if (rotation.pool, rotation.name) != (call.context.runtime.identity.public_key, member.name):
+    if (rotation.pool, rotation.name) != (call.context.runtime.identity.pool_id, member.name):
         message = f"the rotation names {rotation.name!r} in pool {rotation.pool}, expected {member.name!r} in this pool"
         raise RefusalError(Reason.FORBIDDEN, message)
     return await call.context.membership.rotate_key(member, rotation.public_key)

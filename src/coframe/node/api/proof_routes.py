@@ -6,7 +6,7 @@ from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import DeltaReader, RosterEntry
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import decode_message, derive_bytes, encode_message
+from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
@@ -39,9 +39,9 @@ async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
 
     async def build_index() -> dict[str, int]:
         # In the order of the names, a change of a site's index would tell who has joined or left.
-        seed = context.runtime.signing_key.seed + bytes.fromhex(blob.digest)
+        data_key, digest = context.runtime.keys.data_key, bytes.fromhex(blob.digest)
         with context.records.older_round_work.measure_work():
-            names = sorted(public_keys, key=lambda name: derive_bytes("roster order", seed, name.encode()))
+            names = sorted(public_keys, key=lambda name: data_key.derive_bytes("roster order", digest, name.encode()))
         return {name: index for index, name in enumerate(names)}
 
     indices = await context.roster_indices.get_result(blob, build_index)
@@ -76,7 +76,7 @@ async def get_report_proof(call: Call, member: Member) -> ReportProof | EntryPro
 
 
 async def prove_receipt(call: Call, member: Member) -> ReportProof | EntryProof:
-    receipt = verify_message(await call.read_message(Signed[Receipt]), call.context.runtime.identity.public_key)
+    receipt = call.context.runtime.keys.trust_root.verify_stored_message(await call.read_message(Signed[Receipt]))
     actual, expected = (receipt.round_number, receipt.participant), (call.get_count("round_number"), member.name)
     if actual != expected:
         raise RefusalError(Reason.FORBIDDEN, f"the receipt has round and participant {actual}, expected {expected}")
@@ -112,7 +112,7 @@ async def put_cosignature(call: Call, member: Member) -> None:
     signed, runtime = await call.read_message(Signed[Cosignature]), call.context.runtime
     cosignature = verify_message(signed, call.public_key)
     actual = cosignature.pool, cosignature.auditor, cosignature.public_key
-    if actual != (expected := (runtime.identity.public_key, member.name, call.public_key)):
+    if actual != (expected := (runtime.identity.pool_id, member.name, call.public_key)):
         raise RefusalError(Reason.FORBIDDEN, f"the cosignature has pool, auditor and key {actual}, expected {expected}")
     ended_round_number = (await call.context.view.refresh()).ended_round_number
     if cosignature.round_number > ended_round_number:

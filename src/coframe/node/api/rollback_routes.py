@@ -5,14 +5,13 @@ from coframe.node.state.rollback_check import stop_pool_on_proof
 from coframe.node.state.start_check import record_confirmation
 from coframe.protocol.members import Member
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
-from coframe.protocol.signatures import verify_message
 
 
 async def record_proof(call: Call, member: Member) -> bool:
     """Return whether the pool has gone back."""
     proof, runtime = await call.read_message(RollbackProof), call.context.runtime
-    record = verify_message(proof.record, runtime.identity.public_key) if proof.record else None
-    head = verify_message(proof.head, runtime.identity.public_key) if proof.head else None
+    record = runtime.keys.trust_root.verify_message(proof.record) if proof.record else None
+    head = runtime.keys.trust_root.verify_message(proof.head) if proof.head else None
     has_gone_back = await stop_pool_on_proof(runtime.metadata, member.name, record, head)
     if (check_id := call.request.query.get("check")) is not None:
         await record_confirmation(runtime.metadata, check_id, member.name)

@@ -23,7 +23,7 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if member.role == Role.SITE and record.get_history().penalties:
         return RoundStatus(None, "ended", 0)  # A stored record of version 2 names penalized sites.
     remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
-    signed_record = call.context.runtime.signing_key.sign_message(record)
+    signed_record = call.context.runtime.keys.signer.sign_message(record)
     return RoundStatus(signed_record, view.state.phase, max(0, remaining_ms) if view.state.phase == "open" else 0)
 
 
@@ -71,7 +71,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
 
 async def post_abort(call: Call, member: Member) -> Signed[RoundResult]:
     result = await abort_round(call.context.ledger, call.context.records, _get_round_number(call), member.name)
-    return call.context.runtime.signing_key.sign_message(result)
+    return call.context.runtime.keys.signer.sign_message(result)
 
 
 def _get_round_number(call: Call) -> int:
@@ -96,11 +96,11 @@ async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response
     await call.wait_until(lambda: context.view.state.ended_round_number >= round_number)
     if context.view.state.ended_round_number < round_number:
         return web.Response(status=204)
-    ended, key = await context.records.get_ended_round(context.view.state, round_number), context.runtime.signing_key
+    ended, signer = await context.records.get_ended_round(context.view.state, round_number), context.runtime.keys.signer
     submission, revision = ended.submissions.get(member.name), ended.report.revision
     return RoundOutcome(
-        key.sign_message(ended.result),
-        key.sign_message(revision) if revision else None,
+        signer.sign_message(ended.result),
+        signer.sign_message(revision) if revision else None,
         context.admission.build_saved_status(submission.commitment.message, submission.verdict) if submission else None,
     )
 

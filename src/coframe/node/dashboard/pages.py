@@ -84,7 +84,7 @@ def _normalize_name(name: str) -> str:
 class Pages:
     """Each method returns one page. They block, so the caller runs them in a thread."""
 
-    def __init__(self, index: RoundIndex, pool_key: str, node_index: int) -> None:
+    def __init__(self, index: RoundIndex, pool_id: str, node_index: int) -> None:
         self._index = index
         self._templates = Environment(
             loader=PackageLoader("coframe.node.dashboard"),
@@ -101,7 +101,7 @@ class Pages:
             time=format_time,
             commands=_format_commands,
         )
-        self._templates.globals.update(area=charts, pool_key=pool_key, node_index=node_index)
+        self._templates.globals.update(area=charts, pool_id=pool_id, node_index=node_index)
         style_hash = base64.b64encode(hashlib.sha256(self._render_template("style.css").encode()).digest()).decode()
         self.content_security_policy = (
             f"default-src 'none'; style-src 'sha256-{style_hash}'; img-src data:; "

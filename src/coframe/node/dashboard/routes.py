@@ -62,7 +62,7 @@ class Dashboard:
         self._control = control
         self._worker_index = worker_index
         self._index = RoundIndex(runtime.data_directory / INDEX_FILE_NAME)
-        self._pages = Pages(self._index, runtime.identity.public_key, runtime.settings.node_index)
+        self._pages = Pages(self._index, runtime.identity.pool_id, runtime.settings.node_index)
         self._page_lock = asyncio.Lock()  # However many browsers are open, a worker builds one page at a time.
         self._capacity = 0.0, True  # When the answer expires, and the answer.
         self._has_room = True  # The last known value, so that a scrape that times out does not reset an alert.
@@ -156,7 +156,7 @@ class Dashboard:
             except ValueError as error:
                 message = "send a token from `coframe pool token` as a Bearer token or as the Basic password"
                 raise RefusalError(Reason.UNAUTHENTICATED, message) from error
-        public_key = verify_read_token(token.strip(), self._context.runtime.identity.public_key, time.time())
+        public_key = verify_read_token(token.strip(), self._context.runtime.identity.pool_id, time.time())
         self._context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         return await self._context.membership.authenticate_key(public_key)
 

@@ -221,7 +221,7 @@ async def read_status(
         nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
     )
     return PoolStatus(
-        pool=context.runtime.identity.public_key,
+        pool=context.runtime.identity.pool_id,
         head_revision=state.head.number,
         head_hash=hash_message(state.head),
         round=live_round,

@@ -142,7 +142,7 @@ class Opener:
                 and _is_enrolled_site(member)
                 and not is_suspended(member, standings.get(member.name), round_number)
             },
-            self._runtime.signing_key,
+            self._runtime.keys.data_key,
         )
         roster_blob = describe_blob(BlobKind.RECORD, 0, encode_message(roster))
         if report is None or report.record.roster != roster_blob:
@@ -159,7 +159,7 @@ class Opener:
             base = best if history.reverts_to_best else state.head
         secret = secrets.token_hex(32)
         record = RoundRecord(
-            pool=self._runtime.identity.public_key,
+            pool=self._runtime.identity.pool_id,
             round_number=round_number,
             parent_revision=state.head.number,
             parent_hash=hash_message(state.head),

@@ -57,10 +57,10 @@ class ArchiveMarkers:
     Each method reads the records before it lists the markers, since a marker is written before its record.
     """
 
-    def __init__(self, metadata: MetadataStore, blobs: BlobStore, pool_key: str) -> None:
+    def __init__(self, metadata: MetadataStore, blobs: BlobStore, pool_id: str) -> None:
         self._metadata = metadata
         self._blobs = blobs
-        self._pool_key = pool_key
+        self._pool_id = pool_id
         self._node_index, self._node_count = blobs.peers.node_index, blobs.peers.node_count
 
     async def publish_marker(self) -> None:
@@ -69,7 +69,7 @@ class ArchiveMarkers:
             return
         options, key = self._blobs.options, f"{NODE_MARKER_PREFIX}{self._node_index}"
         endpoints = sorted(value for name, value in options.archive_options.items() if "endpoint" in name.lower())
-        digest = hash_bytes("\n".join([self._pool_key, options.archive_url, *endpoints]).encode())
+        digest = hash_bytes("\n".join([self._pool_id, options.archive_url, *endpoints]).encode())
         marker, record = f"node-{self._node_index}-{digest[:32]}", await self._metadata.get(key)
         if marker not in await archive.list_markers():
             await archive.write_marker(marker)

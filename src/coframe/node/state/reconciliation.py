@@ -44,7 +44,7 @@ from coframe.protocol.gate_config import GateHistory, RoundReview
 from coframe.protocol.members import Member, MemberName, Role, Roster, Standing
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
-from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.signatures import Signed
 from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.metadata import MetadataStore
 
@@ -146,7 +146,7 @@ class Reconciliation:
         self._metadata = runtime.metadata
         self._ledger = ledger
         self._records = records
-        self._pool_key = runtime.identity.public_key
+        self._pool_id = runtime.identity.pool_id
 
     async def get_state(self) -> RestoreState | None:
         value = await self._metadata.get(RESTORE_KEY)
@@ -231,7 +231,7 @@ class Reconciliation:
             head, puts = state.head, {}
             for signed in signed_revisions:
                 if signed.message.number > head.number:
-                    revision = verify_message(signed, self._pool_key)
+                    revision = self._runtime.keys.trust_root.verify_message(signed)
                     if (revision.number, revision.parent_hash) != (head.number + 1, hash_message(head)):
                         message = f"revision {revision.number} is not the child of the head, revision {head.number}"
                         raise RefusalError(Reason.CONFLICT, message)
@@ -273,7 +273,7 @@ class Reconciliation:
     async def record_checkpoint(self, encrypted: EncryptedCheckpoint, membership: Membership) -> None:
         """Adopt its members at once, so that a revoked site reads no recovered revision. Keep the rest for the end."""
         # A site cannot check its copy, so a damaged one must not block its report.
-        if (checkpoint := decrypt_checkpoint(self._runtime.signing_key, encrypted)) is None:
+        if (checkpoint := decrypt_checkpoint(self._runtime.keys.data_key, encrypted)) is None:
             return
         for config in (checkpoint.config, *(checkpoint.earlier_configs or ())):  # Recovered revisions name them.
             await self._records.store_message(config)
@@ -301,8 +301,8 @@ class Reconciliation:
                 return
 
     async def record_report(self, name: str, report: HeadReport) -> None:
-        head = verify_message(report.head, self._pool_key) if report.head else None
-        record = verify_message(report.record, self._pool_key) if report.record else None
+        head = self._runtime.keys.trust_root.verify_message(report.head) if report.head else None
+        record = self._runtime.keys.trust_root.verify_message(report.record) if report.record else None
         hashes = [(head.number, hash_message(head))] if head else []
         hashes += [(record.parent_revision, record.parent_hash)] if record else []
         puts = {REPORT_PREFIX + name: str(max((number for number, _ in hashes), default=0)).encode()}
@@ -586,7 +586,7 @@ class Reconciliation:
             base.number if base.number > backup_state.head.number or previous is None else previous.best_revision
         )
         record = RoundRecord(
-            pool=self._pool_key,
+            pool=self._pool_id,
             round_number=max(state.round_number, 1),
             parent_revision=state.head.number,
             parent_hash=hash_message(state.head),

@@ -43,7 +43,7 @@ def find_newest_report_round(directory: NodeDirectory) -> int:
     """Return 0 if the node has no report. Only an intact one of this pool counts, so no damage can stop the pool."""
     if directory.initial_records_path.exists():  # The blobs are a backup's, whose records are yet to be imported.
         return 0
-    pool = directory.load_pool_record().identity.public_key
+    pool = directory.load_pool_record().identity.pool_id
     root = directory.blobs_directory / PIECES_DIRECTORY_NAME / BlobKind.RECORD
     with suppress(OSError):
         for number in sorted((int(path.name) for path in root.glob("[1-9]*") if path.name.isdecimal()), reverse=True):

@@ -141,7 +141,7 @@ class LedgerCatalog:
         """Only the archived report of the original round names them. Another pool may share the archive."""
         skip, blobs = (await self._ledger.get_result(round_number)).skip, set[BlobRef]()
         if skip is not None and skip.reason is Reason.ROUND_LOST:
-            pool_key = (await self._ledger.get_state()).require_record().pool
+            pool_id = (await self._ledger.get_state()).require_record().pool
             for blob in reports:
                 try:
                     report = decode_message(await self._blobs.read_blob(blob), RoundReport)
@@ -149,7 +149,7 @@ class LedgerCatalog:
                     if error.reason is Reason.UNAVAILABLE:
                         raise
                     continue
-                if (report.record.pool, report.record.round_number) == (pool_key, round_number):
+                if (report.record.pool, report.record.round_number) == (pool_id, round_number):
                     blobs.update(report.list_submitted_blobs())
         return blobs
 
@@ -170,7 +170,7 @@ class LedgerCatalog:
 async def run_maintenance_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime:
         owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
-        markers = ArchiveMarkers(runtime.metadata, runtime.blobs, runtime.identity.public_key)
+        markers = ArchiveMarkers(runtime.metadata, runtime.blobs, runtime.identity.pool_id)
         await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path, markers).run()
 
 

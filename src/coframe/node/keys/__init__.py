@@ -1,0 +1,1 @@
+"""The keys with which a node signs and decrypts for the pool."""
