@@ -49,7 +49,7 @@ async def test_only_the_exempt_node_is_reached_directly(monkeypatch, is_exempt_f
         monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.port}")
         monkeypatch.setenv("no_proxy", "127.0.5.0/24")
         expected = {f"http://127.0.5.1:{node.port}": "node", f"http://127.0.6.1:{node.port}": "proxy"}
-        identity = PoolIdentity("0" * 64, tuple(sorted(expected, reverse=not is_exempt_first)))
+        identity = PoolIdentity("0" * 64, tuple(sorted(expected, reverse=not is_exempt_first)), None)
         options = build_client_options(NetworkSettings(), identity, None)
         client = ClientState(Credentials(identity, "site", SigningKey.generate()), options)
         actual = {url: await (await client.get_session().get(url)).text() for url in expected}
@@ -60,5 +60,5 @@ async def test_only_the_exempt_node_is_reached_directly(monkeypatch, is_exempt_f
 def test_unsupported_proxy_is_ignored_if_every_node_is_exempt(monkeypatch):
     monkeypatch.setenv("https_proxy", "socks5://proxy:1080")
     monkeypatch.setenv("no_proxy", "pool.example")
-    identity = PoolIdentity("0" * 64, ("https://a.pool.example:7400", "https://b.pool.example:7400"))
+    identity = PoolIdentity("0" * 64, ("https://a.pool.example:7400", "https://b.pool.example:7400"), None)
     assert build_client_options(NetworkSettings(), identity, None).proxy is None
