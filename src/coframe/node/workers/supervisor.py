@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NoReturn
 
 import structlog
 
@@ -22,6 +23,12 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import claim_data_directory, maintain_owner_files
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files, prepare_stored_state
+from coframe.node.workers.liveness import (
+    BUSY_TIMEOUT_FACTOR,
+    HEARTBEAT_DESCRIPTOR_VARIABLE,
+    SILENCE_TIMEOUT_S,
+    HeartbeatPipe,
+)
 from coframe.node.workers.worker import (
     LOG_LEVEL_VARIABLE,
     ROLE_CHANGE_VARIABLE,
@@ -32,6 +39,7 @@ from coframe.node.workers.worker import (
 from coframe.protocol.errors import CoframeError
 from coframe.storage.blobs.status import delete_status_files
 
+API_WORKER_MODULE = "coframe.node.workers.api_worker"
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0
@@ -62,41 +70,60 @@ def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
 def list_worker_commands(directory: NodeDirectory, settings: NodeSettings) -> list[list[str]]:
     path = str(directory.path)
     commands = [["coframe.node.workers.core_worker", path], ["coframe.node.workers.maintenance_worker", path]]
-    return commands + [
-        ["coframe.node.workers.api_worker", path, str(index)] for index in range(settings.api_worker_count)
-    ]
+    return commands + [[API_WORKER_MODULE, path, str(index)] for index in range(settings.api_worker_count)]
 
 
-async def _supervise_worker(
-    command: list[str], settings: NodeSettings, may_serve: asyncio.Event, role_changed_at: float
-) -> None:
-    # With an arena for each thread, glibc keeps about 200 MB of freed memory a node; see journal/data-path.md.
-    environment = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1", **os.environ}
-    environment |= {WORKER_NODE_VARIABLE: str(settings.node_index), LOG_LEVEL_VARIABLE: settings.log_level}
-    environment[ROLE_CHANGE_VARIABLE] = str(role_changed_at)
-    restart_delay_s = MIN_RESTART_DELAY_S
-    while True:
+async def _run_worker(
+    command: list[str], environment: dict[str, str], may_serve: asyncio.Event, silence_timeout_s: float
+) -> tuple[int | None, float]:
+    """Return the worker's exit code, or None if it was killed for its silence, and for how long it served."""
+    with HeartbeatPipe() as pipe:
         process = await asyncio.create_subprocess_exec(
             *build_module_command(*command),
-            env=environment,
+            env=environment | {HEARTBEAT_DESCRIPTOR_VARIABLE: str(pipe.write_descriptor)},
             stdin=asyncio.subprocess.PIPE,
+            pass_fds=[pipe.write_descriptor],
             preexec_fn=build_parent_death_hook(),
         )
+        grace_period_s = 0.0
         try:
             await may_serve.wait()
-            started_at = time.monotonic()
+            started_at, grace_period_s = time.monotonic(), WORKER_STOP_GRACE_PERIOD_S
             if process.stdin is not None:
                 with suppress(ConnectionError):
                     process.stdin.write(b"\n")
                     process.stdin.close()
-            exit_code = await process.wait()
+            await run_until_first(process.wait(), pipe.wait_for_silence(process.pid, silence_timeout_s))
+            grace_period_s = 0
+            return process.returncode, time.monotonic() - started_at
         finally:
-            await stop_process(process, WORKER_STOP_GRACE_PERIOD_S if may_serve.is_set() else 0)
-        if time.monotonic() - started_at > STABLE_RUN_S:
+            await stop_process(process, grace_period_s)
+
+
+async def supervise_worker(command: list[str], environment: dict[str, str], may_serve: asyncio.Event) -> NoReturn:
+    """Restart the worker when it exits. Also restart a silent API worker, whose connections would stay open."""
+    restart_delay_s, silence_count = MIN_RESTART_DELAY_S, 0
+    initial_timeout_s = SILENCE_TIMEOUT_S if command[0] == API_WORKER_MODULE else math.inf
+    while True:
+        # If the silence has a cause outside the worker, the timeout soon exceeds its duration.
+        timeout_s = initial_timeout_s * 2**silence_count
+        exit_code, duration_s = await _run_worker(command, environment, may_serve, timeout_s)
+        if duration_s > STABLE_RUN_S:
             restart_delay_s = MIN_RESTART_DELAY_S
-        log.error("worker_exited", worker=command[0], exit_code=exit_code, restart_delay_s=restart_delay_s)
+        if exit_code is None:
+            silence_count = 0 if duration_s > 2 * BUSY_TIMEOUT_FACTOR * timeout_s else silence_count + 1
+            log.error("worker_silent", worker=command[0], timeout_s=timeout_s, restart_delay_s=restart_delay_s)
+        else:
+            log.error("worker_exited", worker=command[0], exit_code=exit_code, restart_delay_s=restart_delay_s)
         await asyncio.sleep(restart_delay_s)
         restart_delay_s = min(2 * restart_delay_s, MAX_RESTART_DELAY_S)
+
+
+def _build_worker_environment(settings: NodeSettings, role_changed_at: float) -> dict[str, str]:
+    # With an arena for each thread, glibc keeps about 200 MB of freed memory a node; see journal/data-path.md.
+    environment = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1", **os.environ}
+    environment |= {WORKER_NODE_VARIABLE: str(settings.node_index), LOG_LEVEL_VARIABLE: settings.log_level}
+    return environment | {ROLE_CHANGE_VARIABLE: str(role_changed_at)}
 
 
 async def _run_workers(state: SupervisorState, replica: MetadataReplica, commands: list[list[str]]) -> None:
@@ -125,7 +152,8 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
         _, is_serving, is_draining = role = get_role()
         may_serve = asyncio.Event()
         role_commands = commands if is_serving else draining_commands if is_draining else []
-        workers = [_supervise_worker(command, settings, may_serve, role_changed_at) for command in role_commands]
+        environment = _build_worker_environment(settings, role_changed_at)
+        workers = [supervise_worker(command, environment, may_serve) for command in role_commands]
         await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving), *workers)
         role_changed_at = time.monotonic()
 

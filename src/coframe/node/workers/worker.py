@@ -20,6 +20,7 @@ import uvloop
 from coframe.concurrency.processes import raise_open_file_limit
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.node_directory import reload_key_pairs
+from coframe.node.workers.liveness import send_heartbeats
 from coframe.protocol.errors import CoframeError
 
 LOG_LEVEL_VARIABLE = "COFRAME_LOG_LEVEL"
@@ -109,7 +110,7 @@ async def _monitor_process() -> None:
 
 async def run_until_signal(main: Main) -> None:
     """Run ``main``, and cancel it on the first SIGTERM or SIGINT."""
-    task = asyncio.create_task(run_until_first(main(), _monitor_process()))
+    task = asyncio.create_task(run_until_first(main(), _monitor_process(), send_heartbeats()))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
     with suppress(asyncio.CancelledError):
