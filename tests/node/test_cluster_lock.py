@@ -80,12 +80,12 @@ async def test_defragmentations_that_block_their_renewals_do_not_overlap(store, 
 async def test_a_takeover_interrupts_the_holder(store):
     with pytest.raises(UnavailableError, match="taken over"):
         async with ClusterLock(store, 0).hold():
-            await store.transact({}, {LOCK_KEY: b"node-1/0123"})
+            await store.transact({}, {LOCK_KEY: b"node-1/4567/0123/5"})
             await asyncio.sleep(60)
-    assert await store.get(LOCK_KEY) == b"node-1/0123"
+    assert await store.get(LOCK_KEY) == b"node-1/4567/0123/5"
 
 
-@pytest.mark.parametrize("value", [b"node-1/0123", b"node-0/0123", b"node-0/4567/0123/600", b"none/0123"])
+@pytest.mark.parametrize("value", [b"node-1/4567/0123/0.2", b"node-0/4567/0123/600", b"none/4567/0123/600"])
 async def test_an_abandoned_lock_is_acquired(store, value):
     """Release 0.2.0 writes values of two fields."""
     await store.transact({}, {LOCK_KEY: value})
@@ -97,9 +97,9 @@ async def test_an_abandoned_lock_is_acquired(store, value):
 async def test_a_resizer_that_has_lost_the_lock_commits_no_node_set(store, monkeypatch):
     nodes = tuple(build_address(f"node-{index}.example", 7400) for index in range(3))
     requested, shrunk = NodeSet(1, nodes, 3, nodes[:1], 0), NodeSet(2, nodes, 1, nodes[:1], 0)
-    await swap_node_set(store, NodeSet.build_initial(nodes), requested)
+    await swap_node_set(records := ChecksumStore(store), NodeSet.build_initial(nodes), requested)
     state = SimpleNamespace(settings=SimpleNamespace(node_index=0))
-    resizer = resizing.Resizer(state, ChecksumStore(store), gateway=object())
+    resizer = resizing.Resizer(state, records, gateway=object())
     monkeypatch.setattr(rejoin, "EtcdStore", lambda _: store)
     monkeypatch.setattr(rejoin.MemberChanges, "apply_changes", AsyncMock())
     monkeypatch.setattr(resizer, "_plan_step", AsyncMock(return_value=(resizing.Step("", shrunk), [])))
@@ -111,7 +111,7 @@ async def test_a_resizer_that_has_lost_the_lock_commits_no_node_set(store, monke
     monkeypatch.setattr(cluster_lock, "RENEWAL_INTERVAL_S", 60)  # The resizer is paused.
     monkeypatch.setattr(resizing, "swap_node_set", commit_after_takeover)
     await resizer._attempt_step(requested)
-    assert await fetch_node_set(store) == requested
+    assert await fetch_node_set(records) == requested
     monkeypatch.setattr(resizing, "swap_node_set", swap_node_set)
     await resizer._attempt_step(requested)
-    assert await fetch_node_set(store) == shrunk
+    assert await fetch_node_set(records) == shrunk

@@ -8,15 +8,14 @@ from contextlib import closing
 
 import pytest
 
+from coframe.node.etcd.log_store import LogStore
+from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.storage.metadata import ValuePrefix, sqlite
 from coframe.storage.metadata.checksums import (
     STAGE_KEY,
-    ChecksumStage,
     ChecksumStore,
     DamagedRecordError,
-    add_checksums,
-    advance_stage,
     append_checksum,
     encode_records,
     verify_records,
@@ -24,7 +23,7 @@ from coframe.storage.metadata.checksums import (
     verify_value,
 )
 from coframe.storage.metadata.revision_file import get_revision_path
-from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.metadata.sqlite import SqliteStore, create_database, open_database
 from tests.release.vectors import read_vector
 
 WAL_FRAME_SIZE = 24 + 4096
@@ -48,16 +47,16 @@ def test_a_stored_value_matches_its_vector():
 
 def test_every_changed_bit_and_every_truncation_is_detected():
     stored = append_checksum("key", b"1234")
-    assert verify_value("key", stored, ChecksumStage.REQUIRED) == b"1234"
+    assert verify_value("key", stored) == b"1234"
     flipped = [(int.from_bytes(stored) ^ 1 << bit).to_bytes(len(stored)) for bit in range(8 * len(stored))]
     cases = [("key", value) for value in (*flipped, *(stored[:size] for size in range(len(stored))))]
     for key, value in (*cases, ("kex", stored), ("ke\udcf9", stored)):
         with pytest.raises(DamagedRecordError):
-            verify_value(key, value, ChecksumStage.REQUIRED)
+            verify_value(key, value)
 
 
 async def test_no_read_or_prefix_comparison_accepts_a_damaged_value(backend):
-    await backend.transact({}, encode_records({STAGE_KEY: b"", "round": b"open 1"}))
+    await backend.transact({}, encode_records({"round": b"open 1"}))
     await backend.transact({}, {"round": append_checksum("round", b"open 1").replace(b"open 1", b"open 3")})
     store = ChecksumStore(backend)
     for operation in (
@@ -77,18 +76,20 @@ async def test_no_read_or_prefix_comparison_accepts_a_damaged_value(backend):
     await events.aclose()
 
 
-async def test_a_writer_keeps_its_outcomes_while_the_records_are_converted(backend):
-    store = ChecksumStore(backend)
-    await store.transact({}, {"counter": b"0", "old": b"value"})
-    assert await backend.get_prefix("") == {"counter": b"0", "old": b"value"}  # As an earlier release reads them.
-    stale_page = await backend.get_prefix("")
-    assert await advance_stage(backend, ChecksumStage.WRITTEN, {})
-    assert not await store.transact({"counter": b"7"}, {"counter": b"8"})
-    assert await store.transact({"counter": b"0"}, {"counter": b"1"})
-    await add_checksums(backend, stale_page)
-    assert await advance_stage(backend, ChecksumStage.REQUIRED, {})
-    assert await store.transact({"counter": b"1", "old": b"value"}, {"counter": b"2"})
-    assert verify_records(await backend.get_prefix("")) == {STAGE_KEY: b"2", "counter": b"2", "old": b"value"}
+@pytest.mark.parametrize("stage_records", [{}, {STAGE_KEY: append_checksum(STAGE_KEY, b"1")}])
+async def test_an_interrupted_conversion_of_an_earlier_database_is_repeated(tmp_path, stage_records):
+    (directory := NodeDirectory(tmp_path)).data_directory.mkdir()
+    create_database(directory.database_path)
+    records, logs = {"a": b"1", "z": b"2"}, LogStore(directory, None)
+    async with open_database(directory.database_path) as backend:
+        await backend.transact({}, records | stage_records)
+        await backend.transact({}, {"a": append_checksum("a", b"1")})
+        await logs.add_missing_checksums()
+        assert await ChecksumStore(backend).get_prefix("") == records | {STAGE_KEY: b"2"}
+        await backend.transact({}, {"z": b"2"})
+        await logs.add_missing_checksums()
+        with pytest.raises(DamagedRecordError):
+            verify_records(await backend.get_prefix(""))
 
 
 async def test_a_damaged_frame_of_the_write_ahead_log_is_detected(backend, path, tmp_path):

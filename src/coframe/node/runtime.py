@@ -1,9 +1,10 @@
 """The stores, keys and settings that a worker process needs."""
 
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import BlobStore, PeerNetwork
 from coframe.storage.metadata import MetadataStore
-from coframe.storage.metadata.checksums import ChecksumStore
+from coframe.storage.metadata.checksums import ChecksumStore, Records
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 from coframe.storage.metadata.sqlite import SqliteStore
@@ -45,10 +46,16 @@ class NodeRuntime:
     peer_client_ssl_context: ssl.SSLContext | None
 
 
+async def _request_repair(database: SqliteStore, read: Callable[[MetadataStore], Awaitable[Records]]) -> Records:
+    """A single node has no other replica. The supervisor rebuilds the record, and the caller retries."""
+    await database.request_check()
+    return await read(database)
+
+
 @asynccontextmanager
 async def open_metadata(directory: NodeDirectory) -> AsyncIterator[ChecksumStore]:
     if len(nodes := read_node_set(directory.path).nodes) == 1:
-        store = ChecksumStore(SqliteStore(directory.database_path))
+        store = ChecksumStore(database := SqliteStore(directory.database_path), partial(_request_repair, database))
     else:
         fallback = ReplicaFallback(
             nodes, read_settings(directory.path).node_index, directory.create_node_client_context

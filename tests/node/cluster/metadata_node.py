@@ -9,13 +9,10 @@ from pathlib import Path
 from coframe.node.etcd import scrubbing
 from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import EtcdProcess
-from coframe.node.etcd.replica import MetadataReplica
-from coframe.node.etcd.supervisor_calls import ReleaseReply
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
 from coframe.node.workers.supervisor import supervise_node
 from coframe.node.workers.worker import configure_process, run_until_signal
-from coframe.protocol.errors import UnavailableError
 
 
 async def resume_local_log(member: EtcdMember, stack: AsyncExitStack) -> EtcdProcess:
@@ -25,20 +22,11 @@ async def resume_local_log(member: EtcdMember, stack: AsyncExitStack) -> EtcdPro
     return await stack.enter_async_context(member._start_etcd([]))
 
 
-async def handle_release_later(replica: MetadataReplica, body: bytes) -> ReleaseReply:
-    """Answer as a release without checksums does, while the file ``OLD_RELEASE_PATH`` exists."""
-    if Path(os.environ["OLD_RELEASE_PATH"]).exists():
-        raise UnavailableError("unknown method")
-    return await handle_release(replica, body)
-
-
 if __name__ == "__main__":
     directory = NodeDirectory(Path(sys.argv[1]))
     settings = load_settings(directory.path)
     configure_process(settings.log_level)
     if "--without-guard" in sys.argv:
         start_member_with_guard, EtcdMember._start_member = EtcdMember._start_member, resume_local_log
-    if "OLD_RELEASE_PATH" in os.environ:
-        handle_release, MetadataReplica._handle_release = MetadataReplica._handle_release, handle_release_later
     scrubbing.SCRUB_INTERVAL_S = float(os.environ.get("SCRUB_INTERVAL_S", scrubbing.SCRUB_INTERVAL_S))
     asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, [], "--trust-disk" in sys.argv)))

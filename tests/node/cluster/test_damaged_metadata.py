@@ -19,7 +19,7 @@ from coframe.node.state.ledger import READ_ONLY_KEY
 from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.storage.metadata.checksums import ChecksumStage, append_checksum, fetch_stage
+from coframe.storage.metadata.checksums import STAGE_KEY, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
@@ -29,15 +29,19 @@ from tests.node.cluster.test_recovery import read_everywhere
 from tests.node.cluster.training_pool import TrainingPool
 
 VALUE = b"intact value"
+PLAIN_VALUE = b"without a checksum"
 
 
 async def create_shared_record(cluster: MetadataCluster) -> None:
     """Return once every member's file has the record."""
     await cluster.create_record(0, "key", VALUE)
+    await wait_for_database_files(cluster, VALUE)
 
+
+async def wait_for_database_files(cluster: MetadataCluster, value: bytes) -> None:
     async def have_all_files_value() -> bool:
         directories = map(cluster.get_node_directory, range(cluster.node_count))
-        return all(VALUE in (item.etcd_state_directory / DATABASE_PATH).read_bytes() for item in directories)
+        return all(value in (item.etcd_state_directory / DATABASE_PATH).read_bytes() for item in directories)
 
     await wait_until(have_all_files_value)
 
@@ -139,25 +143,22 @@ async def test_a_recovery_does_not_start_from_the_damaged_node(pool_path, damage
         assert await read_everywhere(cluster, "key") == {VALUE}
 
 
-async def test_the_records_of_an_earlier_release_get_checksums_from_the_intact_copies(pool_path, monkeypatch):
-    monkeypatch.setenv("OLD_RELEASE_PATH", str(old_release_path := pool_path.with_name("old-release")))
-    old_release_path.touch()
+async def test_the_records_of_an_earlier_release_get_checksums_from_the_intact_copies(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
-        await create_shared_record(cluster)
-        async with cluster.open_gateway(0) as gateway:
-            assert await EtcdStore(gateway).get("key") == VALUE
-        await damage_database(cluster, 0, VALUE)
-        await wait_for_changed_value(cluster, 0)
-        old_release_path.unlink()
-
-        async def has_checksums() -> bool:
+        while True:  # Only logs of one position can be compared, and an election may have lengthened one.
+            await create_shared_record(cluster)
             async with cluster.open_gateway(0) as gateway:
-                return await fetch_stage(EtcdStore(gateway)) is ChecksumStage.REQUIRED
-
-        await wait_until(has_checksums)
-        assert "differs from" in cluster.get_log_path(0).read_text()
-        assert await read_everywhere(cluster, "key") == {VALUE}
-        assert not any("differs from" in cluster.get_log_path(index).read_text() for index in (1, 2))
+                await EtcdStore(gateway).transact({}, {"plain": PLAIN_VALUE}, delete_keys=[STAGE_KEY])
+            await wait_for_database_files(cluster, PLAIN_VALUE)
+            kill_all_nodes(cluster)
+            paths = [cluster.get_node_directory(index).etcd_state_directory for index in range(3)]
+            if len({read_log(path).last_position for path in paths}) == 1:
+                break
+            cluster.start()
+            await cluster.wait_until_ready()
+        replace_in_database(cluster, 0, PLAIN_VALUE, PLAIN_VALUE.upper())
+        cluster.start()
+        assert await read_everywhere(cluster, "plain") == {PLAIN_VALUE}
 
 
 @pytest.mark.parametrize(

@@ -43,8 +43,8 @@ def test_exactly_one_node_founds_and_it_has_the_most_recent_log(node_count):
 
 @pytest.mark.parametrize(
     "other",
-    [None, MemberStatus("joining", ""), RUNNING, MemberStatus("waiting", "run-2")],
-    ids=["unreachable", "joining", "running", "release_0.1.0"],
+    [None, MemberStatus("joining", ""), RUNNING],
+    ids=["unreachable", "joining", "running"],
 )
 def test_no_node_founds_while_a_log_is_unknown(other):
     for statuses in permutations([build_waiting_status(0), build_waiting_status(1), other]):

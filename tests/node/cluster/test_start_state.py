@@ -33,7 +33,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.sqlite import SqliteStore
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
 from tests.node.cluster.test_foreign_disks import VOLUMES, delete_owner_files
 from tests.node.cluster.test_guard import ADDRESSES
@@ -136,15 +136,6 @@ def test_a_node_that_an_earlier_release_restored_refuses_a_disk_without_an_owner
     delete_owner_files(directory.path)
     with pytest.raises(ForeignDiskError, match="pool restore"):
         claim_data_directory(directory, 0)
-
-
-async def test_a_node_logs_that_the_checksums_are_complete_although_an_earlier_step_added_them(pool_path):
-    async with MetadataCluster(pool_path, 1) as cluster:  # A single node adds them before it serves.
-        await wait_for_log(cluster, 0, "metadata_checksums_complete")
-        await cluster.stop()
-        cluster.get_log_path(0).unlink()
-        cluster.start()
-        await wait_for_log(cluster, 0, "metadata_checksums_complete")
 
 
 def test_a_restored_node_ignores_the_node_set_of_a_surviving_machine(directory):

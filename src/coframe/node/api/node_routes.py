@@ -6,7 +6,6 @@ from functools import partial
 from coframe.node.api import address_routes
 from coframe.node.api.address_routes import check_sites_can_follow, describe_pending_announcement
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
-from coframe.node.etcd.checksum_rollout import check_upgrade_complete
 from coframe.node.etcd.membership import check_cancellation
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
@@ -69,7 +68,6 @@ async def put_target(call: Call, _: Member) -> NodeSet:
             message = f"the node set has generation {current.generation}, but the request expects {request.generation}"
             raise RefusalError(Reason.CONFLICT, message)
         requested = current.request_target(request.target)
-        await check_upgrade_complete(NodeDirectory(runtime.directory), runtime.metadata, current)
         if requested.smaller_count > current.smaller_count:
             check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
         urls = [format_url(node.host, node.api_port, runtime.settings.tls) for node in request.target]

@@ -21,6 +21,7 @@ from coframe.node.health.node_health import fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
+from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
 from coframe.protocol.api import PoolSettings
@@ -187,6 +188,8 @@ async def read_status(
         progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
         notices.append(f"The pool is stalled: {failure}.")
+    if (damage := await describe_damage(context.runtime.metadata)) is not None:
+        notices.append(f"No new round opens: {damage}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
     if is_report_lost := report is None and state.result is not None:

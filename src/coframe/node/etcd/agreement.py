@@ -18,7 +18,6 @@ from coframe.node.etcd.supervisor_calls import (
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.state.rollback_check import check_rollback, find_newest_report_round
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
-from coframe.storage.metadata.checksums import STAGE_KEY
 
 MINORITY_TIMEOUT_S = 10.0  # In addition to the time that the majority has taken.
 RECOVERY_REMEDY = (
@@ -72,8 +71,8 @@ def check_agreement(own: LogSummary, others: Sequence[LogSummary]) -> None:
 
 
 def check_evidence(records: Mapping[str, bytes], replies: Mapping[int, EvidenceReply], majority: int) -> None:
-    """A majority of the nodes stores each report. A pool without checksums may have nodes that cannot reply."""
+    """A majority of the nodes stores each report."""
     for index, reply in replies.items():
         check_rollback(records, index, reply.report_round, RECOVERY_REMEDY)
-    if STAGE_KEY in records and len(replies) < majority:
+    if len(replies) < majority:
         raise UnavailableError(f"only nodes {sorted(replies)} named their newest report, expected {majority} nodes")

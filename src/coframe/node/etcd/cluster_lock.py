@@ -27,9 +27,10 @@ class _Holder(NamedTuple):
 
 
 def _parse_holder(value: bytes | None) -> _Holder:
-    """Release 0.2.0 writes only ``OWNER/NONCE``, and reads only the owner."""
-    owner, *fields = (value.decode() if value else RELEASED_OWNER).split("/")
-    return _Holder(owner, fields[0], float(fields[2])) if len(fields) == 3 else _Holder(owner, "", TAKEOVER_TIMEOUT_S)
+    if not value:
+        return _Holder(RELEASED_OWNER, "", TAKEOVER_TIMEOUT_S)
+    owner, token, _, timeout_s = value.decode().split("/")
+    return _Holder(owner, token, float(timeout_s))
 
 
 class ClusterLock:

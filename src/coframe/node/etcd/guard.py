@@ -14,11 +14,7 @@ MemberState = Literal["waiting", "joining", "running"]
 
 
 class MemberStatus(Message, frozen=True):
-    """What a supervisor tells the others.
-
-    A running member of a pool that has neither recovered nor changed its nodes sets no optional field, so a node of
-    release 0.1.0 can rejoin through it during a rolling upgrade.
-    """
+    """What a supervisor tells the others."""
 
     state: MemberState
     run_id: str  # Random; changes whenever the member starts to wait again.
@@ -118,8 +114,6 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         return Decision(Action.WAIT, f"there is no quorum, and nodes {awaited} may have the only current log")
     if active := [index for index, status in reachable.items() if status.state != "waiting"]:
         return Decision(Action.WAIT, f"the members of nodes {active} have neither a quorum nor stopped")
-    if outdated := [index for index, status in reachable.items() if status.last_epoch is UNSET]:
-        return Decision(Action.WAIT, f"there is no quorum, and nodes {outdated} must be upgraded to recover")
     if any(status.generation != node_set.generation for status in reachable.values()):
         return Decision(Action.WAIT, f"some nodes have not yet stored generation {node_set.generation} of the node set")
     if is_first_start(statuses):

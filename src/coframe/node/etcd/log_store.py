@@ -6,8 +6,8 @@ A copy is deleted only while a more recent one is on the same disk, so a restart
 import asyncio
 import re
 import secrets
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Mapping
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -30,7 +30,7 @@ from coframe.node.etcd.write_ahead_log import (
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import record_creator
 from coframe.node.settings import NodeSettings
-from coframe.node.state.initial_records import import_records
+from coframe.node.state.initial_records import import_records, split_batches
 from coframe.protocol.encoding import Count, Digest, HashedMessage, derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.crash_points import reach_crash_point
@@ -42,8 +42,14 @@ from coframe.storage.files import (
     write_file_atomically,
 )
 from coframe.storage.metadata import MetadataStore
-from coframe.storage.metadata.checksums import ChecksumStore, encode_records, verify_records
-from coframe.storage.metadata.sqlite import SqliteStore, create_database, delete_database
+from coframe.storage.metadata.checksums import (
+    STAGE_KEY,
+    encode_records,
+    has_all_checksums,
+    verify_records,
+    verify_value,
+)
+from coframe.storage.metadata.sqlite import create_database, delete_database, open_database
 
 SUPERVISOR_PREFIX = "supervisor/"  # Records that do not outlive their epoch.
 EPOCH_KEY = f"{SUPERVISOR_PREFIX}epoch"  # In decimal, and written after all other records. Absent in epoch 0.
@@ -103,6 +109,11 @@ async def fetch_epoch(store: MetadataStore) -> int:
     return int(await store.get(EPOCH_KEY) or 0)
 
 
+async def _fetch_stored_epoch(backend: MetadataStore) -> int:
+    """``read_content`` notices a checksum that is missing."""
+    return int(verify_value(EPOCH_KEY, await backend.get(EPOCH_KEY) or b"0", requires_checksum=False))
+
+
 def _read_epoch_file(directory: Path) -> EpochFile:
     try:
         with convert_read_errors(path := directory / EPOCH_FILE_NAME):
@@ -127,15 +138,6 @@ def _write_epoch_file(directory: Path, content: EpochFile) -> None:
     create_directory(directory, PRIVATE_DIRECTORY_MODE)
     content = replace(content, checksum=content.compute_checksum())
     write_file_atomically(directory / EPOCH_FILE_NAME, encode_message(content))
-
-
-@asynccontextmanager
-async def _open_database(path: Path) -> AsyncIterator[SqliteStore]:
-    store = SqliteStore(path)
-    try:
-        yield store
-    finally:
-        await store.close()
 
 
 class LogStore:
@@ -169,14 +171,14 @@ class LogStore:
     async def find_best_log(self) -> StoredLog | None:
         logs = await asyncio.to_thread(self._list_etcd_logs)
         if (path := self._directory.database_path).exists():
-            async with _open_database(path) as store:
-                logs.append(StoredLog(await fetch_epoch(ChecksumStore(store)), EMPTY_POSITION, path))
+            async with open_database(path) as store:
+                logs.append(StoredLog(await _fetch_stored_epoch(store), EMPTY_POSITION, path))
         return max(logs, default=None)
 
     async def read_content(self, stored_log: StoredLog) -> LogContent:
         """Raises ``IntegrityError`` if the log is damaged."""
         if stored_log.path == self._directory.database_path:
-            async with _open_database(stored_log.path) as store:
+            async with open_database(stored_log.path) as store:
                 await store.check_database()
                 revision, stored = 0, await store.get_prefix("")
         else:
@@ -240,6 +242,13 @@ class LogStore:
         for path in (self._previous_path, self._current_path):
             self._delete_log(path)
 
+    async def add_missing_checksums(self) -> None:
+        """Convert the SQLite database of a release before 0.4.0. ``STAGE_KEY`` is last, so this can be repeated."""
+        async with open_database(self._directory.database_path) as store:
+            if not has_all_checksums(await store.get(STAGE_KEY)):
+                for batch in split_batches(encode_records(verify_records(await store.get_prefix(""))), STAGE_KEY):
+                    await store.transact({}, batch)
+
     async def write_database(self, records: Mapping[str, bytes], epoch: int) -> None:
         """Atomically create the SQLite database of ``epoch``."""
         path = self._directory.database_path
@@ -248,7 +257,7 @@ class LogStore:
             delete_database(obsolete_path)
         create_database(temporary_path)
         # Closing the last connection moves SQLite's write-ahead log into the file, and fsyncs it.
-        async with _open_database(temporary_path) as store:
+        async with open_database(temporary_path) as store:
             await import_records(store, encode_epoch_records(records, epoch), EPOCH_KEY)
         temporary_path.rename(path)
         delete_database(temporary_path)

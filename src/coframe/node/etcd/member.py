@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
 from coframe.node.etcd.catch_up import limit_catch_up_stall
-from coframe.node.etcd.checksum_rollout import can_all_nodes_read_checksums
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
 from coframe.node.etcd.founding import Founding, attribute_failure_to_disk, complete_founding, raise_on_lost_founder
@@ -58,7 +57,7 @@ from coframe.node.state.start_check import build_start_check_records
 from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
-from coframe.storage.metadata.checksums import STAGE_KEY, ChecksumStore
+from coframe.storage.metadata.checksums import ChecksumStore
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -257,9 +256,7 @@ class EtcdMember:
             evidence.cancel()
         check_evidence(content.records, replies, self._state.node_set.smaller_count // 2 + 1)
         records = build_successor_records(self._state, content.records)
-        # Only nodes of this release reply. An earlier one would end the open round as lost in a reconciliation.
-        is_upgraded = STAGE_KEY in records or len(replies) == sum(status is not None for status in statuses)
-        if has_missing_logs and is_upgraded:
+        if has_missing_logs:
             log.warning("reconciliation_required", advice="run `coframe pool reconcile`")
             return require_reconciliation(records, self._directory.load_pool_record())
         is_growth = self._state.has_served and best_log.path == self._directory.database_path
@@ -269,8 +266,6 @@ class EtcdMember:
         records = {}
         if self._best_log is not None and not is_first_start(statuses):
             records = await self._read_agreed_records(self._best_log, statuses)
-        elif await can_all_nodes_read_checksums(self._state, self._state.node_set):
-            records = {STAGE_KEY: b""}
 
         def identify_runs(items: Statuses) -> list[tuple[str, str, int] | None]:
             return [(item.run_id, item.state, item.generation) if item else None for item in items]

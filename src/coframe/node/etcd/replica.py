@@ -2,26 +2,25 @@
 
 import asyncio
 from contextlib import aclosing, suppress
+from functools import partial
 from typing import Literal
 
 import msgspec
 import structlog
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.etcd.checksum_rollout import advance_checksums, roll_out_checksums
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import LogStore
 from coframe.node.etcd.member import EtcdMember, build_successor_records, read_checked_content
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
+from coframe.node.etcd.record_repair import repair_database, scrub_database
 from coframe.node.etcd.resizing import Resizer
 from coframe.node.etcd.supervisor_api import OwnCalls, serve_supervisor_api
 from coframe.node.etcd.supervisor_calls import (
     EVIDENCE_METHOD,
-    RELEASE_METHOD,
     VERIFY_METHOD,
     EvidenceReply,
     EvidenceRequest,
-    ReleaseReply,
     VerifyReply,
 )
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
@@ -33,7 +32,6 @@ from coframe.node.state.rollback_check import check_rollback, find_newest_report
 from coframe.node.state.start_check import begin_start_check
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
-from coframe.protocol.releases import RELEASE
 from coframe.storage.files import read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -81,9 +79,6 @@ class MetadataReplica:
             raise UnavailableError("this node runs no etcd member")
         return self._member
 
-    async def _handle_release(self, _body: bytes) -> ReleaseReply:
-        return ReleaseReply(RELEASE)
-
     async def _handle_verify(self, _body: bytes) -> VerifyReply:
         return VerifyReply(await self._require_member().verify_database())
 
@@ -93,7 +88,6 @@ class MetadataReplica:
     async def _serve_supervisors(self, gateway: EtcdGateway) -> None:
         state = self._state
         own_calls: OwnCalls = {
-            RELEASE_METHOD: self._handle_release,
             VERIFY_METHOD: self._handle_verify,
             EVIDENCE_METHOD: self._handle_evidence,
         }
@@ -143,6 +137,7 @@ class MetadataReplica:
         """Return whether the node has a database that can be current."""
         state, logs = self._state, LogStore(self._directory, self._state.settings)
         try:
+            await repair_database(self._directory)
             if (best_log := await logs.find_best_log()) is None:
                 return False
             records = (await read_checked_content(logs, best_log)).records
@@ -157,6 +152,7 @@ class MetadataReplica:
             if self._get_backend() != "sqlite":
                 return False
             await logs.write_database(records, best_log.epoch + 1)
+        await logs.add_missing_checksums()
         logs.delete_etcd_logs()
         async with open_metadata(self._directory) as store:
             if (stored := await fetch_node_set(store)) is None:
@@ -222,20 +218,16 @@ class MetadataReplica:
         async with open_metadata(self._directory) as store:
             await self._finish_first_start(store)
             self._state.has_served = True
-            if len(self._state.node_set.target) == 1 and gateway is None:
-                with suppress(UnavailableError):  # On a full disk, the node still serves.
-                    await advance_checksums(self._state, store.backend)
             await run_until_first(
                 self._follow_node_set(store),
                 Resizer(self._state, store, gateway).run(),
-                roll_out_checksums(self._state, store.backend),
                 follow_revocations(store),
                 *([self._monitor_database(store.backend)] if isinstance(store.backend, SqliteStore) else []),
             )
 
     async def _monitor_database(self, store: SqliteStore) -> None:
         try:
-            await store.monitor_database()
+            await store.monitor_database(partial(scrub_database, self._directory, store))
         except IntegrityError as error:
             raise IntegrityError(
                 f"{self._directory.database_path} is damaged: {error}. Check the disk, and start the node again. "

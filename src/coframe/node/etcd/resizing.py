@@ -14,7 +14,6 @@ import structlog
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.etcd.checksum_rollout import check_new_nodes
 from coframe.node.etcd.guard import Statuses
 from coframe.node.etcd.membership import plan_evictions, plan_step_changes
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
@@ -219,7 +218,6 @@ class Resizer:
             step, statuses = await self._plan_step(node_set)
         if (successor := step.node_set) is None:
             return
-        await check_new_nodes(self._state, self._store, set(successor.nodes) - set(node_set.nodes))
         if self._gateway is None:
             await self._commit_step(node_set, successor)
             return

@@ -20,7 +20,7 @@ from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
 NODE_SET_PATH = "/node-set"
-NODE_INDEX_HEADER = "Coframe-Node-Index"  # Of the node that sends a status. Releases before 0.4.0 omit it.
+NODE_INDEX_HEADER = "Coframe-Node-Index"  # Of the node that sends a status.
 STATUS_TIMEOUT_S = 1.0
 # A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError, ValueError)

@@ -1,4 +1,4 @@
-"""The calls that a supervisor answers itself, and their client. A release before 0.4.0 answers none of them."""
+"""The calls that a supervisor answers itself, and their client."""
 
 import asyncio
 import ssl
@@ -17,7 +17,6 @@ from coframe.storage.metadata.checksums import DamagedRecordError, Records
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, EtcdGateway
 
-RELEASE_METHOD = "supervisor/release"
 VERIFY_METHOD = "supervisor/verify"
 EVIDENCE_METHOD = "supervisor/evidence"
 VERIFY_TIMEOUT_S = 60.0
@@ -26,10 +25,6 @@ REPLICA_READ_TIMEOUT_S = 2.0
 T = TypeVar("T")
 
 log = structlog.get_logger()
-
-
-class ReleaseReply(msgspec.Struct, frozen=True):
-    release: str
 
 
 class VerifyReply(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.base_converter import BaseConverter
+from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
@@ -128,6 +129,9 @@ class Opener:
             return None
         if (reason := await self._ledger.get_read_only_reason()) is not None:
             self._report_blocking_cause(f"the pool is read-only: {reason}")
+            return None
+        if (damage := await describe_damage(self._runtime.metadata)) is not None:
+            self._report_blocking_cause(damage, is_error=True)
             return None
         config = await self._records.get_config(settings.config)
         report = await self._records.get_latest_report(state)

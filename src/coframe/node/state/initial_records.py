@@ -18,7 +18,7 @@ class InitialRecords(Message, frozen=True):
     version: Literal[1] = 1
 
 
-def _split_batches(records: Mapping[str, bytes], final_key: str) -> Iterator[dict[str, bytes]]:
+def split_batches(records: Mapping[str, bytes], final_key: str) -> Iterator[dict[str, bytes]]:
     batch: dict[str, bytes] = {}
     byte_count = 0
     for key in sorted(records, key=lambda key: key == final_key):
@@ -32,7 +32,7 @@ def _split_batches(records: Mapping[str, bytes], final_key: str) -> Iterator[dic
 
 async def import_records(store: MetadataStore, records: Mapping[str, bytes], final_key: str) -> None:
     """Return once the store has ``final_key``, which is written last. Any number of nodes may call this."""
-    for batch in _split_batches(records, final_key):
+    for batch in split_batches(records, final_key):
         while True:
             with suppress(UnavailableError):
                 if not await store.transact({final_key: None}, batch):

@@ -1,17 +1,12 @@
-"""A checksum on every metadata value, which neither etcd nor SQLite stores. See ``docs/formats/node-directory.md``.
-
-Releases before 0.4.0 cannot read such values, so a store advances through three stages, which ``STAGE_KEY`` records.
-"""
+"""A checksum on every metadata value, which neither etcd nor SQLite stores. See ``docs/formats/node-directory.md``."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from contextlib import aclosing
 from dataclasses import replace
-from enum import IntEnum
 
 import xxhash
 
-from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.storage.metadata.store import (
     KeyRange,
@@ -23,21 +18,15 @@ from coframe.storage.metadata.store import (
 )
 
 STAGE_KEY = "checksum_stage"
+COMPLETE_STAGE = b"2"  # Every value has a checksum. A store of an earlier release may have another stage, or none.
 # The supervisors use these keys directly in etcd. No record or recovery depends on their values.
 EXEMPT_PREFIXES = ("supervisor/lock", "supervisor/barrier", "supervisor/founders/")
 MARKER = b"\xffsum"  # Earlier releases stored only UTF-8, which never contains the byte 0xFF.
 TRAILER_SIZE = len(MARKER) + 8
-CONVERSION_CONCURRENCY = 32
 WATCH_RESTART_DELAY_S = 0.1
 
 Records = dict[str, bytes]
 ReplicaReader = Callable[[Callable[[MetadataStore], Awaitable[Records]]], Awaitable[Records]]
-
-
-class ChecksumStage(IntEnum):
-    ABSENT = 0  # No value has a checksum.
-    WRITTEN = 1  # Every write adds one.
-    REQUIRED = 2  # Every value has one.
 
 
 class DamagedRecordError(UnavailableError, IntegrityError):
@@ -53,77 +42,40 @@ def has_checksum(stored: bytes) -> bool:
     return len(stored) >= TRAILER_SIZE and stored[-TRAILER_SIZE:].startswith(MARKER)
 
 
-def lacks_checksum(key: str, stored: bytes) -> bool:
-    return not has_checksum(stored) and not key.startswith(EXEMPT_PREFIXES)
-
-
-def verify_value(key: str, stored: bytes, stage: ChecksumStage) -> bytes:
-    """Return the value without its checksum. The store must have reached ``stage`` before ``stored`` was read."""
+def is_intact(key: str, stored: bytes, requires_checksum: bool = True) -> bool:
     if has_checksum(stored):
-        if append_checksum(key, value := stored[:-TRAILER_SIZE]) == stored:
-            return value
-    elif stage < ChecksumStage.REQUIRED or not lacks_checksum(key, stored):
-        return stored
-    raise DamagedRecordError(f"the stored metadata record {key!r} does not match its checksum")
+        return append_checksum(key, stored[:-TRAILER_SIZE]) == stored
+    return not requires_checksum or key.startswith(EXEMPT_PREFIXES)
 
 
-def decode_stage(stored: bytes | None) -> ChecksumStage:
-    if stored is None:
-        return ChecksumStage.ABSENT
-    return ChecksumStage(int(verify_value(STAGE_KEY, stored, ChecksumStage.REQUIRED)))
+def verify_value(key: str, stored: bytes, requires_checksum: bool = True) -> bytes:
+    """Return the value without its checksum."""
+    if not is_intact(key, stored, requires_checksum):
+        raise DamagedRecordError(f"the stored metadata record {key!r} does not match its checksum")
+    return stored[:-TRAILER_SIZE] if has_checksum(stored) else stored
+
+
+def has_all_checksums(stored_stage: bytes | None) -> bool:
+    """``stored_stage`` is the value of ``STAGE_KEY``. If it is damaged, the stricter rule applies."""
+    return stored_stage not in (None, append_checksum(STAGE_KEY, b"1"))
 
 
 def verify_records(records: Mapping[str, bytes]) -> Records:
-    """Return the values of a snapshot of a whole store."""
-    stage = decode_stage(records.get(STAGE_KEY))
-    return {key: verify_value(key, stored, stage) for key, stored in records.items()}
+    """Return the values of a snapshot of a whole store, which any release may have written."""
+    requires_checksum = has_all_checksums(records.get(STAGE_KEY))
+    return {key: verify_value(key, stored, requires_checksum) for key, stored in records.items()}
 
 
 def encode_records(records: Mapping[str, bytes]) -> Records:
-    """Return the content of a new store. It has checksums if ``records`` has ``STAGE_KEY``."""
-    if STAGE_KEY not in records:
-        return dict(records)
-    records = {**records, STAGE_KEY: b"%d" % ChecksumStage.REQUIRED}
-    return {key: append_checksum(key, value) for key, value in records.items()}
-
-
-async def fetch_stage(backend: MetadataStore) -> ChecksumStage:
-    return decode_stage(await backend.get(STAGE_KEY))
-
-
-async def advance_stage(backend: MetadataStore, stage: ChecksumStage, expected: Mapping[str, bytes | None]) -> bool:
-    """Move from the previous stage to ``stage``. ``expected`` has values as they are stored."""
-    previous = append_checksum(STAGE_KEY, b"%d" % (stage - 1)) if stage > ChecksumStage.WRITTEN else None
-    puts = {STAGE_KEY: append_checksum(STAGE_KEY, b"%d" % stage)}
-    return await backend.commit_transaction(Transaction({**expected, STAGE_KEY: previous}, puts, (), ()))
-
-
-async def add_checksums(backend: MetadataStore, records: Mapping[str, bytes]) -> None:
-    """Convert those of the stored ``records`` that lack a checksum.
-
-    Each etcd member compares its own copy. One whose copy differs then has another revision, and is replaced.
-    """
-
-    async def convert_record(key: str) -> None:
-        puts = {key: append_checksum(key, records[key])}
-        await backend.commit_transaction(Transaction({key: records[key]}, puts, (), ()))
-
-    keys = [key for key, stored in records.items() if lacks_checksum(key, stored)]
-    await map_concurrently(convert_record, keys, CONVERSION_CONCURRENCY)
-
-
-async def iterate_verified_pages(backend: MetadataStore) -> AsyncIterator[Records]:
-    """Yield all records as they are stored. Raises ``DamagedRecordError``."""
-    stage = await fetch_stage(backend)
-    async for page in backend.iterate_pages():
-        for key, stored in page.items():
-            verify_value(key, stored, stage)
-        yield page
+    """Return the content of a new store."""
+    return {key: append_checksum(key, value) for key, value in {**records, STAGE_KEY: COMPLETE_STAGE}.items()}
 
 
 async def verify_store(backend: MetadataStore) -> None:
-    async for _ in iterate_verified_pages(backend):
-        pass
+    """Raises ``DamagedRecordError``."""
+    async for page in backend.iterate_pages():
+        for key, stored in page.items():
+            verify_value(key, stored)
 
 
 async def _read_record(backend: MetadataStore, key: str) -> Records:
@@ -139,23 +91,10 @@ class ChecksumStore(MetadataStore):
     def __init__(self, backend: MetadataStore, read_replica: ReplicaReader | None = None) -> None:
         self.backend = backend
         self._read_replica = read_replica
-        self._stage: ChecksumStage | None = None  # The store has reached at least this one.
-
-    async def _refresh_stage(self, backend: MetadataStore) -> ChecksumStage:
-        stage = await fetch_stage(backend)
-        self._stage = max(stage, self._stage or stage)
-        return self._stage
-
-    async def _get_stage(self, backend: MetadataStore) -> ChecksumStage:
-        return await self._refresh_stage(backend) if self._stage is None else self._stage
 
     async def _read_verified(self, read: Callable[[MetadataStore], Awaitable[Records]]) -> Records:
         async def read_backend(backend: MetadataStore) -> Records:
-            stage = await self._get_stage(backend)
-            records = await read(backend)
-            if stage < ChecksumStage.REQUIRED and any(map(has_checksum, records.values())):
-                await self._refresh_stage(backend)
-            return {key: verify_value(key, stored, stage) for key, stored in records.items()}
+            return {key: verify_value(key, stored) for key, stored in (await read(backend)).items()}
 
         try:
             return await read_backend(self.backend)
@@ -176,13 +115,12 @@ class ChecksumStore(MetadataStore):
     async def watch(self, prefix: str) -> AsyncGenerator[WatchEvent, None]:
         while True:
             try:
-                stage = await self._get_stage(self.backend)
                 async with aclosing(self.backend.watch(prefix)) as events:
                     async for is_snapshot, records in events:
                         yield (
                             is_snapshot,
                             {
-                                key: None if stored is None else verify_value(key, stored, stage)
+                                key: None if stored is None else verify_value(key, stored)
                                 for key, stored in records.items()
                             },
                         )
@@ -198,37 +136,22 @@ class ChecksumStore(MetadataStore):
         except UnavailableError:
             await asyncio.sleep(WATCH_RESTART_DELAY_S)
 
-    async def _check_conditions(self, expected: Mapping[str, bytes | None], stage: ChecksumStage) -> bool:
-        """Read the records that a plain comparison does not cover, and return whether they match.
-
-        A prefix also matches a damaged value, on a member that has therefore missed the write of a later one. And a
-        record without a checksum gets it now, so that the comparison has only one form to expect.
-        """
-        is_converting = stage is ChecksumStage.WRITTEN
+    async def _check_prefixes(self, expected: Mapping[str, bytes | None]) -> bool:
+        """A prefix also matches a damaged value, on a member that has therefore missed the write of a later one."""
         for key, value in expected.items():
-            if isinstance(value, ValuePrefix) or (is_converting and value is not None):
-                records = await _read_record(self.backend, key)
+            if isinstance(value, ValuePrefix):
+                stored = await self.backend.get(key)
                 try:
-                    actual = verify_value(key, records[key], stage) if records else None
+                    actual = None if stored is None else verify_value(key, stored)
                 except DamagedRecordError:
                     await self._report_damage(key)
                     raise
                 if not matches_expected(actual, value):
                     return False
-                if is_converting:
-                    await add_checksums(self.backend, records)
         return True
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
-        if await self._get_stage(self.backend) is ChecksumStage.ABSENT:
-            fenced = replace(transaction, expected={**transaction.expected, STAGE_KEY: None})
-            if await self.backend.commit_transaction(fenced):
-                return True
-            if await self._refresh_stage(self.backend) is ChecksumStage.ABSENT:
-                return False
-        if (stage := await self._get_stage(self.backend)) is ChecksumStage.WRITTEN:
-            stage = await self._refresh_stage(self.backend)
-        if not await self._check_conditions(transaction.expected, stage):
+        if not await self._check_prefixes(transaction.expected):
             return False
         expected = {
             key: value if value is None or isinstance(value, ValuePrefix) else append_checksum(key, value)

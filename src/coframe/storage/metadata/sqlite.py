@@ -3,12 +3,13 @@
 import asyncio
 import atexit
 import sqlite3
-from collections.abc import AsyncGenerator, Callable
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from itertools import groupby
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import UPGRADE_ADVICE
@@ -27,6 +28,7 @@ SCHEMA_VERSION = 1
 BUSY_TIMEOUT_S = 10.0
 WATCH_POLL_INTERVAL_S = 0.01
 CHECK_REQUEST_POLL_INTERVAL_S = 1.0
+SCRUB_INTERVAL_S = 300.0
 RETAINED_REVISION_COUNT = 2000
 DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError)  # SQLite's message can quote a damaged schema.
 SQLITE_IOERR_CORRUPTFS = 8458  # A read failed with EIO. The sqlite3 module lacks this name before SQLite 3.34.
@@ -223,19 +225,33 @@ class SqliteStore(MetadataStore):
         if (problem := await self._reader.run_transaction(find_problem)) is not None:
             raise IntegrityError(problem)
 
-    async def monitor_database(self) -> None:
-        """Raise ``IntegrityError`` once an operation of any process has met damage that ``check_database`` confirms."""
+    async def request_check(self) -> None:
+        """Make ``monitor_database``, in whichever process it runs, check the database now."""
+        await asyncio.to_thread(set_check_request, self._path, True)
+
+    async def monitor_database(self, scrub_records: Callable[[], Awaitable[None]]) -> NoReturn:
+        """Run ``check_database`` and ``scrub_records`` periodically, and once any process has met damage."""
+        next_check_at = time.monotonic() + SCRUB_INTERVAL_S
         while True:
             await asyncio.sleep(CHECK_REQUEST_POLL_INTERVAL_S)
-            if await asyncio.to_thread(has_check_request, self._path):
+            if time.monotonic() >= next_check_at or await asyncio.to_thread(has_check_request, self._path):
                 await asyncio.to_thread(set_check_request, self._path, False)
                 try:
                     await self.check_database()
+                    await scrub_records()
                 except IntegrityError:
                     await asyncio.to_thread(_prevent_final_checkpoint, self._path)
                     raise
                 except UnavailableError:
                     continue  # The next operation that meets the damage requests another check.
+                next_check_at = time.monotonic() + SCRUB_INTERVAL_S
+
+    async def get_last_change(self, key: str) -> bytes | None:
+        """Return the value of the last write to ``key`` if the ``changes`` table still has it."""
+        query = "SELECT CAST(value AS BLOB) FROM changes WHERE key = ? ORDER BY revision DESC LIMIT 1"
+        encoded_key = key.encode(errors="surrogateescape")
+        row = await self._reader.run_transaction(lambda connection: connection.execute(query, [encoded_key]).fetchone())
+        return row[0] if row else None
 
     async def get(self, key: str) -> bytes | None:
         return await self._reader.run_transaction(lambda connection: _read_value(connection, key))
@@ -260,3 +276,12 @@ class SqliteStore(MetadataStore):
     async def close(self) -> None:
         await self._reader.close()
         await self._writer.close()
+
+
+@asynccontextmanager
+async def open_database(path: Path) -> AsyncIterator[SqliteStore]:
+    store = SqliteStore(path)
+    try:
+        yield store
+    finally:
+        await store.close()
