@@ -10,6 +10,7 @@ import pytest
 import structlog
 
 from tests.fixed_secrets import secret_patches
+from tests.tiers import is_slow_test
 
 SKIP_REASONS_ALLOWED_IN_CI = ("this processor lacks the instruction set",)
 CLOCK_TICK_S = 0.01
@@ -19,8 +20,12 @@ MAX_CLOCK_STEP_S = 0.05
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
+@pytest.hookimpl(tryfirst=True)  # Before `-m` selects by the markers.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """xdist keeps this order only with ``--no-loadscope-reorder``."""
+    for item in items:
+        if is_slow_test(item.nodeid):
+            item.add_marker(pytest.mark.slow)
     items.sort(key=lambda item: item.get_closest_marker("runs_first") is None)
 
 

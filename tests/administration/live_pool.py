@@ -22,7 +22,6 @@ from coframe.client.credentials import Credentials, load_credentials
 from coframe.client.transport import PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
-from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, ReviewPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
@@ -59,7 +58,7 @@ class WrongRootContributor(Contributor):
         return Contribution(super().build_contribution(job).payload, "11" * 32)
 
 
-def create_definition(local_steps: int, quorum: int, format_version: RoundVersion = FORMAT_VERSION) -> PoolDefinition:
+def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
     return create_pool_definition(
         MODEL_PRESETS["small"],
         Recipe(local_steps),
@@ -67,7 +66,6 @@ def create_definition(local_steps: int, quorum: int, format_version: RoundVersio
         seed=1,
         cache_directory=get_cache_directory(),
         require_improvement=False,
-        format_version=format_version,
     )
 
 
@@ -83,8 +81,11 @@ class LivePool:
         self.directory = directory
         self.definition = definition
         options = NodeOptions(api_worker_count=2, evaluator_thread_count=2)
-        self.credentials = create_pool(directory / "pool", definition, node_count, options=options, last_round=0)
         self.admin_directory = directory / "pool" / "admin"
+        if self.admin_directory.exists():  # An earlier release has stored the pool.
+            self.credentials = load_credentials(self.admin_directory)
+        else:
+            self.credentials = create_pool(directory / "pool", definition, node_count, options=options, last_round=0)
         self.cluster = LocalCluster(directory / "pool")
         self.sites: dict[str, SiteClient] = {}
         self.stack = AsyncExitStack()
@@ -132,7 +133,9 @@ class LivePool:
         return EpisodeSource(generate_episodes(decode_assets(self.definition.assets_bytes).stem, site_seed, 400))
 
     def add_site(self, name: str, contributor: Contributor | None = None) -> Path:
-        directory = self.add_member(name)
+        return self.open_site(name, self.add_member(name), contributor)
+
+    def open_site(self, name: str, directory: Path, contributor: Contributor | None = None) -> Path:
         contributor = contributor or Contributor(self.create_source(100 + len(self.sites)))
         client = SiteClient(directory, load_credentials(directory), contributor)
         self.sites[name] = self.run_coroutine(self.stack.enter_async_context(client))

@@ -27,14 +27,13 @@ NO_REVERT = {"is_revert": UNSET, "before_revert": UNSET}
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
-    """Round 1 has format version 3. Round 5 reverts to the genesis, 7 to the head, and 8 to revision 2 in vain."""
-    definition = create_definition(local_steps=20, quorum=1, format_version=3)
+    """Round 5 reverts to the genesis, 7 to the head, and 8 to revision 2 in vain."""
+    definition = create_definition(local_steps=20, quorum=1)
     gates = replace(remove_gate_limits(definition.config.gates), full_rate_revisions=1, max_halving_count=0)
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
     with start_pool(tmp_path_factory.mktemp("revert_records"), definition) as pool:
         pool.add_site("north")
         pool.run_round()
-        pool.run_command("upgrade", "--force")
         for revert_target in (None, None, None, 0, None, 6):
             if revert_target is not None:
                 pool.run_command("revert", revert_target)
@@ -57,17 +56,6 @@ def reports(pool: LivePool) -> dict[int, RoundReport]:
 def get_site_directory(pool: LivePool) -> Path:
     (directory,) = (pool.directory / "members").iterdir()
     return directory
-
-
-def test_upgrade_from_version_3_changes_only_the_version(pool: LivePool, reports: dict[int, RoundReport]) -> None:
-    last, first = reports[1], reports[2]
-    bundle = Bundle(pool.directory / "bundle")
-    old_config, new_config = (
-        decode_message(bundle.read_blob(item.record.config), PoolConfig) for item in (last, first)
-    )
-    assert (old_config.version, new_config) == (3, replace(old_config, version=4))
-    assert (first.record.base_weights, first.record.previous_update) == (last.revision.weights, last.revision.update)
-    assert (first.record.best_revision, first.record.history) == (last.best_revision, last.get_next_history())
 
 
 def test_age_follows_the_target_of_a_revert(reports: dict[int, RoundReport]) -> None:
@@ -110,28 +98,14 @@ def test_record_that_misstates_a_revert_fails(pool: LivePool, round_number: int,
 
 
 @pytest.mark.parametrize("dropped", ["previous_update", "history", "best_revision"])
-@pytest.mark.parametrize(
-    "version",
-    [
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a record of format version 3 does not mark a revert"
-            ),
-        ),
-        4,
-    ],
-)
-def test_round_that_drops_what_it_carries_over_without_a_revert_fails(
-    pool: LivePool, version: int, dropped: str
-) -> None:
+def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: LivePool, dropped: str) -> None:
     """Check round 2 as one whose base is the best revision, first intact and then without ``dropped``."""
     bundle = Bundle(pool.directory / "bundle")
     previous, report = (bundle.read_report(result.message) for result in bundle.results[:2])
     config = decode_message(bundle.read_blob(report.record.config), PoolConfig)
     history = GateHistory(rate_halving_count=1)
     previous = replace(previous, best_revision=1, review=replace(previous.review, history=history))
-    record = replace(report.record, version=version, best_revision=1, history=history)
+    record = replace(report.record, best_revision=1, history=history)
     check_succession(bundle.history, replace(report, record=record), previous, config)
     changes = {"previous_update": UNSET, "history": GateHistory(), "best_revision": 1}
     if dropped == "best_revision":

@@ -1,9 +1,10 @@
 """Requests every route and every stored blob as a site and without credentials, and searches the replies.
 
-The pool runs rounds of version 2 and, after `pool upgrade`, of version 4. They have penalties, a failed audit, a
-suspension and absences.
+Release 0.4.0 runs two rounds of version 2, and this release two more after `pool upgrade`.
+They have penalties, a failed audit, a suspension and absences.
 """
 
+import asyncio
 import itertools
 import re
 import ssl
@@ -15,6 +16,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.model.data import Transitions
 from coframe.node.api.application import ROUTES
@@ -37,6 +39,7 @@ from tests.administration.live_pool import (
     invoke_command,
     start_pool,
 )
+from tests.release.previous_release import run_with_release_tests
 
 pytestmark = pytest.mark.xdist_group("site_anonymity")
 
@@ -91,9 +94,7 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
     context = ssl.create_default_context(cadata=identity.ca_certificate)
 
     def send_request(method: str, target: str, is_signed: bool = True, body: bytes = b"") -> None:
-        header = build_authorization(
-            credentials.key, RequestClaim(identity.public_key, method, target, hash_bytes(body))
-        )
+        header = build_authorization(credentials.key, RequestClaim(identity.pool_id, method, target, hash_bytes(body)))
         with closing(HTTPSConnection(urlsplit(identity.node_urls[0]).netloc, context=context)) as connection:
             connection.request(method, target, body, {"Authorization": header} if is_signed else {})
             response = connection.getresponse()
@@ -126,7 +127,7 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
 def send_error_report(pool: LivePool, name: str) -> None:
     client = pool.sites[name].pool
     key, score = client.credentials.key, HeldOutScore(0, REPORTED_RATIO, REPORTED_RATIO, 0, 0)
-    report = ErrorReport(client.credentials.identity.public_key, name, key.public_key, (score,))
+    report = ErrorReport(client.credentials.identity.pool_id, name, key.public_key, (score,))
     pool.run_coroutine(client.request("PUT", ERROR_REPORT_PATH, object, key.sign_message(report)))
 
 
@@ -134,29 +135,46 @@ def open_gates(pool: LivePool) -> None:
     pool.run_command("configure", *(option for option in OPEN_GATES if "max_penalty" not in option))
 
 
+OLD_ROUNDS_PROGRAM = """
+import pathlib
+from tests.administration.test_site_anonymity import *
+
+with start_pool(pathlib.Path(sys.argv[1]), create_definition(20, 2, format_version=2)) as pool:
+    contributors = {name: CopyingContributor(pool.create_source(1)) for name in COPIERS}
+    contributors["b-forger"] = WrongRootContributor(pool.create_source(2))
+    for name in (OBSERVER, *OTHER_SITES):
+        pool.add_site(name, contributors.get(name))
+        send_error_report(pool, name)
+    open_gates(pool)
+    pool.run_round()
+    pool.run_command("revoke", "y-absent")
+    pool.run_round([name for name in pool.sites if name != "y-absent"])
+"""
+
+
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
-    with start_pool(tmp_path_factory.mktemp("anonymity"), create_definition(20, 2, format_version=2)) as pool:
+    directory = tmp_path_factory.mktemp("anonymity")
+    asyncio.run(run_with_release_tests("0.4.0", OLD_ROUNDS_PROGRAM, directory))
+    site_directories = {load_credentials(path).name: path for path in (directory / "members").iterdir()}
+    with start_pool(directory, create_definition(20, 2)) as pool:
+        pool.round_number = 2
         contributors = {name: CopyingContributor(pool.create_source(1)) for name in COPIERS}
         contributors["b-forger"] = WrongRootContributor(pool.create_source(2))
         for name in (OBSERVER, *OTHER_SITES):
-            pool.add_site(name, contributors.get(name))
-            send_error_report(pool, name)
-        open_gates(pool)
+            pool.open_site(name, site_directories[name], contributors.get(name))
         yield pool
 
 
 @pytest.fixture(scope="module")
 def snapshots(pool: LivePool) -> dict[str, Snapshot]:
     def run_round(*absent_names: str) -> None:
-        pool.open_round()
-        names = [name for name in pool.sites if name not in absent_names]
-        reports.append(pool.finish_round(names))
+        reports.append(pool.run_round([name for name in pool.sites if name not in absent_names]))
 
-    reports: list[RoundReport] = []
-    run_round()
-    pool.run_command("revoke", "y-absent")
-    run_round("y-absent")
+    async def fetch_reports(client: PoolClient) -> list[RoundReport]:
+        return [await client.download_message(item.message.report, RoundReport) for item in await client.list_results()]
+
+    reports = pool.call_api(fetch_reports)
     snapshots = {"version 2": take_snapshot(pool, reports)}
     pool.run_command("upgrade")
     open_gates(pool)
@@ -165,12 +183,12 @@ def snapshots(pool: LivePool) -> dict[str, Snapshot]:
     pool.run_command("revoke", OBSERVER)
     run_round("y-absent", OBSERVER)
     pool.run_command("reinstate", OBSERVER)
-    return snapshots | {"version 4": take_snapshot(pool, reports)}
+    return snapshots | {"version 5": take_snapshot(pool, reports)}
 
 
 def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
-    _, second, third, fourth = reports = snapshots["version 4"].reports
-    assert [report.version for report in reports] == [2, 2, 4, 4]
+    _, second, third, fourth = reports = snapshots["version 5"].reports
+    assert [report.version for report in reports] == [2, 2, 5, 5]
     assert set(COPIERS) <= second.record.history.penalties.keys() and set(COPIERS) <= third.penalties.keys()
     assert "b-forger" in fourth.standings
     assert OBSERVER not in {submission.participant for submission in fourth.submissions}
@@ -179,14 +197,8 @@ def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
         assert reputations["a-copier"] < reputations[OBSERVER]
 
 
-def test_version_2_pool_discloses_only_what_its_sites_need(snapshots: dict[str, Snapshot]) -> None:
-    snapshot = snapshots["version 2"]
-    roster_target = format_blob_target(snapshot.reports[-1].record.roster)
-    assert snapshot.find_leaks() == {"GET /v1/round", f"GET {roster_target}"}
-
-
-@pytest.mark.parametrize("stage", ["upgraded", "version 4"])
-def test_no_reply_names_another_site_after_the_upgrade(snapshots: dict[str, Snapshot], stage: str) -> None:
+@pytest.mark.parametrize("stage", ["version 2", "upgraded", "version 5"])
+def test_no_reply_names_another_site(snapshots: dict[str, Snapshot], stage: str) -> None:
     snapshot = snapshots[stage]
     assert snapshot.find_leaks() == set()
     assert OBSERVER.encode() in snapshot.replies["GET /v1/rounds/1/extract"]
@@ -196,7 +208,7 @@ def test_no_reply_names_another_site_after_the_upgrade(snapshots: dict[str, Snap
 
 
 def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Snapshot]) -> None:
-    snapshot = snapshots["version 4"]
+    snapshot = snapshots["version 5"]
     assert not [request for request, body in snapshot.replies.items() if b"total_weight" in body]
     assert b'"weight"' not in b"".join(body for request, body in snapshot.replies.items() if "/rounds/4/" in request)
     third, fourth = (
@@ -208,7 +220,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     assert {token for token in third & fourth if token not in public} == set()
 
 
-@pytest.mark.parametrize("stage", ["version 2", "version 4"])
+@pytest.mark.parametrize("stage", ["version 2", "version 5"])
 def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snapshot], stage: str) -> None:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
@@ -220,12 +232,10 @@ def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snaps
 
 def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, []
-    roster = snapshots["version 4"].reports[0].record.roster
+    roster = snapshots["version 5"].reports[0].record.roster
     for digest in (roster.digest, "0" * 64):
         target = format_blob_target(BlobRef(roster.kind, 0, digest, roster.size))
-        header = build_authorization(
-            credentials.key, RequestClaim(credentials.identity.public_key, "GET", target, None)
-        )
+        header = build_authorization(credentials.key, RequestClaim(credentials.identity.pool_id, "GET", target, None))
         status, body = pool.send_request("GET", target, header)
         replies.append((status, body.replace(digest, "")))
     assert replies[0] == replies[1]
@@ -233,7 +243,7 @@ def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots
 
 def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
     ranks, indices = [], []
-    for report in snapshots["version 4"].reports[::2]:
+    for report in snapshots["version 5"].reports[::2]:
         roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
         for rank, name in enumerate(sorted(roster.public_keys.keys() - {"y-absent"})):
             entry = pool.run_coroutine(pool.sites[name].pool.get_roster_entry(report.record.round_number))
@@ -246,6 +256,6 @@ def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dic
 def test_site_replays_both_versions_from_its_extracts(
     pool: LivePool, snapshots: dict[str, Snapshot], name: str
 ) -> None:
-    head_hash = hash_message(snapshots["version 4"].reports[-1].revision)
+    head_hash = hash_message(snapshots["version 5"].reports[-1].revision)
     for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):
         assert f"Head hash: {head_hash}" in invoke_command("replay", "--credentials", directory, "--threads=1")

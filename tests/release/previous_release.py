@@ -40,6 +40,13 @@ async def run_release(release: str, *python_arguments: object) -> None:
     await asyncio.to_thread(subprocess.run, command, env=environment, check=True)
 
 
+async def run_with_release_tests(release: str, program: str, *arguments: object) -> None:
+    """Run ``program``, which can also import the package ``tests`` of ``release``."""
+    packages_directory = Path((await asyncio.to_thread(build_release, release))["PYTHONPATH"])
+    preamble = f"import sys; sys.path.append({str(packages_directory.with_name('source'))!r})\n"
+    await run_release(release, "-c", preamble + program, *arguments)
+
+
 def _install_commit(commit: str, directory: Path) -> None:
     archive = subprocess.run(["git", "-C", REPOSITORY, "archive", commit], capture_output=True)
     if archive.returncode:

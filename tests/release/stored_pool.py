@@ -1,16 +1,20 @@
 """The archives of stored state. Never regenerate one that a release wrote, or change its hashes."""
 
+import asyncio
 import tarfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
 from coframe.client.credentials import save_node_urls
 from coframe.node.settings import read_settings, save_settings
-from tests.release.previous_release import run_release
+from tests.release.previous_release import build_release, run_release
 
-# The last revision is not in the archive: it is what finishing the open round must give.
+# The last revision is not in the archive: it is what its release gives when it finishes the open round.
 REVISION_HASHES = {
     "v1": (
         "20b553bfa139c20f1f558e528e65f9ea0b29bbd9b7f0bd7d1f9adc862853ff1c",
@@ -25,18 +29,18 @@ REVISION_HASHES = {
     "v3": tuple(Path(__file__).with_name("v3-revisions.txt").read_text().split()),
     "v4": tuple(Path(__file__).with_name("v4-revisions.txt").read_text().split()),
 }
+RELEASES = {"v1": "0.1.0", "v2": "0.2.0", "v3": "0.3.0", "v4": "0.4.0"}  # That wrote each archive.
 _SITE_PROGRAM = """
 import asyncio, pathlib, sys
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import load_credentials
 
-async def answer_audit(directory):
+async def run_round(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:
-        submission = await site.load_submission()
-        await site.answer_audit(submission, await site.submit(submission))
+        assert (await site.run_round()).verdict.refusal is None
 
-asyncio.run(answer_audit(pathlib.Path(sys.argv[1])))
+asyncio.run(run_round(pathlib.Path(sys.argv[1])))
 """
 
 
@@ -53,6 +57,12 @@ def move_to_free_ports(directory: Path) -> None:
         save_node_urls(member_directory, (settings.get_api_url(0),))
 
 
-async def answer_audit_with_first_release(site_directory: Path) -> None:
-    """Only release 0.1.0 can answer the audit that is open in the archive ``v1``."""
-    await run_release("0.1.0", "-c", _SITE_PROGRAM, site_directory)
+@asynccontextmanager
+async def run_old_node(directory: Path, release: str) -> AsyncIterator[None]:
+    async with LocalCluster(directory / "pool", await asyncio.to_thread(build_release, release)):
+        yield
+
+
+async def run_old_site(directory: Path, release: str) -> None:
+    """Answer the audit that is open in the archive, and follow the round to its end."""
+    await run_release(release, "-c", _SITE_PROGRAM, directory / "site")

@@ -1,32 +1,24 @@
 """What users stored with a release opens in every later one. Never regenerate an archive or change its hashes."""
 
-from contextlib import closing
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.admin.local_cluster import LocalCluster
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.cli.model import export_revision
-from coframe.client.credentials import load_credentials
-from coframe.client.transport import PoolClient
 from coframe.model.world_model import WorldModel
 from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.replay.bundle import Bundle
-from coframe.replay.verification import replay_bundle, replay_pool
-from coframe.site.client import SiteClient
-from coframe.site.log_contributor import LogContributor
-from coframe.site.settings import load_settings
+from coframe.replay.verification import replay_bundle
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import SiteStore, read_history
 from coframe.site.work_directory import WorkDirectoryBuilder, get_work_directory
-from tests.release.stored_pool import REVISION_HASHES, extract_archive, move_to_free_ports
+from tests.release.stored_pool import REVISION_HASHES, extract_archive
 from tests.release.vectors import read_vector
-from tests.release.write_fixture import create_contributor
 from tests.site.user_files import USER_FILE_NAMES, write_user_files
 
 
@@ -39,35 +31,6 @@ def stored_state(request, tmp_path):
 async def test_bundle_replays(stored_state):
     directory, expected_hashes = stored_state
     assert (await replay_bundle(directory / "bundle")).revision_hashes == expected_hashes[:2]
-
-
-@pytest.mark.parametrize("stored_state", sorted(REVISION_HASHES.keys() - {"v1"}), indirect=True)
-async def test_node_and_site_finish_the_open_round(stored_state):
-    directory, expected_hashes = stored_state
-    move_to_free_ports(directory)
-    credentials = load_credentials(directory / "site")
-    async with (
-        LocalCluster(directory / "pool"),
-        PoolClient(load_credentials(directory / "pool" / "admin")) as client,
-        SiteClient(directory / "site", credentials, create_contributor()) as site,
-    ):
-        assert hash_message(site.get_head()) == expected_hashes[1]
-        await site.run_round()
-        assert (await replay_pool(client)).revision_hashes == expected_hashes
-        assert hash_message(site.get_head()) == expected_hashes[2]
-
-
-@pytest.mark.parametrize("stored_state", sorted(REVISION_HASHES.keys() - {"v1"}), indirect=True)
-async def test_daemon_accepts_its_own_transcript_of_the_open_round(stored_state):
-    """The daemon's contributor verifies the transcript before its last answer."""
-    directory, expected_hashes = stored_state
-    move_to_free_ports(directory)
-    credentials = load_credentials(directory / "site")
-    (directory / "site" / "site.toml").write_text('data = "logs"\n')
-    with closing(LogContributor(directory / "site", load_settings(directory / "site"))) as contributor:
-        async with LocalCluster(directory / "pool"), SiteClient(directory / "site", credentials, contributor) as site:
-            await site.run_round()
-            assert hash_message(site.get_head()) == expected_hashes[2]
 
 
 @pytest.mark.parametrize("stored_state", ["v1"], indirect=True)

@@ -1,0 +1,69 @@
+"""Backups and archives that the earlier releases wrote, and a restore that loses the upgrade."""
+
+import asyncio
+
+import pytest
+
+from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.node.settings import read_settings, save_settings
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import Reason
+from tests.node.api_pool import expect_refusal
+from tests.release.stored_pool import run_old_node, run_old_site
+
+
+@pytest.mark.parametrize("pool", ["v1", "v2", "v4"], indirect=True)
+async def test_backup_of_an_earlier_release_is_restored_and_upgraded(pool):
+    await pool.finish_old_round("backup", pool.directory / "backup")
+    await pool.upgrade_site()
+    async with pool.run_restored_node():
+        await attempt_reconciliation(pool.administrator, keep_members=pool.release < "0.3.0")
+        await pool.upgrade_format()
+        head = await pool.publish_round(3)
+        assert (head.number, head.base_revision, head.version) == (3, 2, FORMAT_VERSION)
+        assert (await pool.run_replay("-c", pool.admin_directory))[:3] == pool.revision_hashes
+
+
+async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_archive(pool):
+    node_directory = pool.directory / "pool" / "node-0"
+    (archive_directory := pool.directory / "archive").mkdir()
+    settings, text = read_settings(node_directory), (node_directory / "node.toml").read_text()
+    (node_directory / "node.toml").write_text(text.replace('archive_url = ""', f'archive_url = "{archive_directory}"'))
+    async with run_old_node(pool.directory, pool.release):
+        await run_old_site(pool.directory, pool.release)
+        async with asyncio.timeout(120):  # Until only the archive has the deltas of round 1.
+            while any((node_directory / "data" / "blobs").glob("pieces-v1/submission/1/*")):
+                await asyncio.sleep(0.1)
+        await pool.run_old_command("backup", pool.directory / "backup")
+    async with pool.run_node():
+        assert await pool.run_replay("-c", pool.admin_directory) == pool.revision_hashes
+    save_settings(node_directory, settings)  # Without the archive.
+    await pool.upgrade_site()
+    async with pool.run_restored_node():
+        await attempt_reconciliation(pool.administrator, keep_members=True)
+        assert await pool.run_replay("-c", pool.admin_directory) == pool.revision_hashes
+
+
+@pytest.mark.parametrize("pool", ["v1", "v2", "v4"], indirect=True)
+@pytest.mark.parametrize("is_upgrade_in_backup", [True, False])
+async def test_restore_across_an_upgrade_keeps_the_later_revision_and_settings(pool, is_upgrade_in_backup):
+    await pool.finish_old_round()
+    await pool.upgrade_site()
+    async with pool.run_node():
+        await pool.run_command("backup", pool.directory / "backup")
+        await pool.upgrade_format()
+        if is_upgrade_in_backup:
+            await pool.run_command("backup", pool.directory / "backup")
+        await pool.run_command("configure", "--set=rounds.deadline_s=123")
+        await pool.run_command("revert", 1)
+        lost_head = await pool.publish_round(3)
+    async with pool.run_restored_node():
+        if not is_upgrade_in_backup:
+            with expect_refusal(Reason.CONFLICT, "run `coframe pool upgrade` again"):
+                await attempt_reconciliation(pool.administrator)
+            await pool.run_command("upgrade")
+        await attempt_reconciliation(pool.administrator)
+        head = await pool.publish_round(4)
+        assert (head.number, head.config, head.base_revision, head.get_age()) == (4, lost_head.config, 3, 3)
+        for directory in (pool.admin_directory, pool.site_directory):
+            assert len(await pool.run_replay("-c", directory, "--allow-lost-rounds")) == 5

@@ -1,0 +1,108 @@
+"""A pool and a site that an earlier release stored, under this release."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.admin.local_cluster import LocalCluster
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
+from coframe.protocol.rounds import Revision, RoundReport
+from coframe.site.client import SiteClient
+from coframe.site.evidence import load_evidence
+from coframe.site.restore_reporter import report_head
+from tests.administration.live_pool import OPEN_GATES, invoke_command
+from tests.release.previous_release import run_release
+from tests.release.stored_pool import (
+    RELEASES,
+    REVISION_HASHES,
+    extract_archive,
+    move_to_free_ports,
+    run_old_node,
+    run_old_site,
+)
+from tests.release.write_fixture import create_contributor
+
+
+class UpgradedPool:
+    """The archive has one node and one site, which has answered a part of its audit in round 2."""
+
+    def __init__(self, directory: Path, archive: str, stack: AsyncExitStack) -> None:
+        self.directory, self._stack = directory, stack
+        self.admin_directory, self.site_directory = directory / "pool" / "admin", directory / "site"
+        self.release, self.revision_hashes = RELEASES[archive], REVISION_HASHES[archive]
+
+    async def finish_old_round(self, *old_command: object) -> None:
+        """Publish round 2 with the archive's release, and then run its pool command ``old_command``, if any."""
+        async with run_old_node(self.directory, self.release):
+            await run_old_site(self.directory, self.release)
+            if old_command:
+                await self.run_old_command(*old_command)
+
+    async def run_old_command(self, *arguments: object) -> None:
+        await run_release(self.release, "-m", "coframe", "pool", *arguments, "-c", self.admin_directory)
+
+    @asynccontextmanager
+    async def run_node(self, directory_name: str = "pool") -> AsyncIterator[None]:
+        async with (
+            LocalCluster(self.directory / directory_name),
+            PoolClient(load_credentials(self.admin_directory)) as self.administrator,
+        ):
+            yield
+
+    async def upgrade_site(self) -> None:
+        site = SiteClient(self.site_directory, load_credentials(self.site_directory), create_contributor())
+        self.site = await self._stack.enter_async_context(site)
+
+    async def run_command(self, command: str, *arguments: object) -> str:
+        return await asyncio.to_thread(invoke_command, "pool", command, "-c", self.admin_directory, *arguments)
+
+    async def run_replay(self, *arguments: object) -> tuple[str, ...]:
+        output = await asyncio.to_thread(invoke_command, "replay", "--json", *arguments)
+        return tuple(json.loads(output)["revision_hashes"])
+
+    async def upgrade_format(self) -> None:
+        """Do what the changelog asks of the administrator and of the site's operator."""
+        await self.run_command("upgrade")
+        await self.run_command("configure", *OPEN_GATES)  # The archive's site trains only 8 steps.
+
+    async def fetch_report(self, round_number: int) -> RoundReport:
+        while (outcome := await self.administrator.get_outcome(round_number, 20_000)) is None:
+            pass
+        return await self.administrator.download_message(outcome.result.message.report, RoundReport)
+
+    async def open_round(self, round_number: int):
+        await self.administrator.put_settings(replace(await self.administrator.get_settings(), last_round=round_number))
+        while (current := await self.site.wait_for_round()).record.round_number < round_number:
+            pass
+        return current
+
+    async def publish_round(self, round_number: int) -> Revision:
+        current = await self.open_round(round_number)
+        self.site.contributor = create_contributor(current.assets.stem)  # The upgrade of v1 pads its 16 features.
+        await self.site.prepare_submission(current)
+        entry, head = await self.site.run_round(), self.site.get_head()
+        assert (entry.skip, entry.error_code, self.site.weights.digest) == (None, None, head.weights.digest)
+        return head
+
+    @asynccontextmanager
+    async def run_restored_node(self) -> AsyncIterator[None]:
+        """Restore the directory ``backup``, and let the site report what it holds."""
+        arguments = self.directory / "backup", self.directory / "pool", "--output-directory", self.directory / "new"
+        await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
+        async with self.run_node("new"):
+            assert await report_head(self.site.pool, self.site_directory)
+            yield
+
+
+@asynccontextmanager
+async def open_archive(archive: str, directory: Path) -> AsyncIterator[UpgradedPool]:
+    extract_archive(archive, directory)
+    move_to_free_ports(directory)
+    async with AsyncExitStack() as stack:
+        yield UpgradedPool(directory, archive, stack)
+    assert not load_evidence(directory / "site")
