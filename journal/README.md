@@ -10,7 +10,7 @@ current workloads.
 
 | Subject | Entries |
 |---|---|
-| Bugs | [Every bug of 0.3.0, with its outcome and its entry](bugs.md), [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
+| Bugs | [Every bug of 0.3.0, with its outcome and its entry](bugs/README.md), [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
 | Model | [Integer kernels](model-kernels.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md), [frame recovery](frame-recovery.md) |
 | Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [a pretrained encoder](pretrained-encoder.md) |

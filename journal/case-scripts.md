@@ -55,12 +55,12 @@ Dependencies 5 needs etcd 3.5, and has never run. `reconcile_never_finishes.py` 
 | storage 10 | `archive_reads_fill_disks.py` | 2 | The archive lacks `v1/`, so nothing is evicted from the limited disks, and the rounds time out. | |
 | storage 11 | `archive_mount_absent.py` | 2 | As node-changes 4 | |
 | storage 12 | `lost_archive_object_is_not_reported.py` | 2 | As node-changes 4 | |
-| cluster 4 | `known_4_snapshot_before_growth.py` | 1 | [Open](bug-forks-from-old-disks.md): the node signs head 1, and the pool's was 3. | |
+| cluster 4 | `known_4_snapshot_before_growth.py` | 1 | [Open](bugs/forks-from-old-disks.md): the node signs head 1, and the pool's was 3. | |
 | cluster 5 | `known_5_trust_disk_forks.py` | 2 | After `--trust-disk` the pool is read-only, and refuses the simulator's settings. | |
-| cluster 9 | `known_9_majority_stays_down.py` | 1 | [Open](bug-running-majority-stays-down.md): neither running node serves. | |
+| cluster 9 | `known_9_majority_stays_down.py` | 1 | [Open](bugs/running-majority-stays-down.md): neither running node serves. | |
 
 Guards 9 needs 19 rotations a second. Side by side for 40 s, at a load average of 110 to 120, 0c052ed completed 749 and 0.3.0 completed 990, and neither refused one. That is one measurement;
-[the fix](bug-key-rotations-block-reissue.md) adds a read to each rotation. Between the two reruns, a copy with setup timeouts of 600 and 650 s instead of 210 and 260 s exited 0 after 182 s.
+[the fix](bugs/key-rotations-block-reissue.md) adds a read to each rotation. Between the two reruns, a copy with setup timeouts of 600 and 650 s instead of 210 and 260 s exited 0 after 182 s.
 In both passes the reissue took 2 s, against a limit of 15 s.
 
 ## Copies
@@ -93,8 +93,8 @@ The originals of storage 18, dependencies 3 and dependencies 4 exit 0, but their
 | storage 18, `archive_prevents_recoding.py` | Create `v1/`. | 1.51 bytes for each byte | 2.02 |
 | cluster 5 | The same faults with the harness of operations and six `site run` processes, since the simulator's sites cannot report. Three sites run rounds 2 and 3, and only the other three start after `--trust-disk`. If `resume` and `reconcile` then fail, start the first three, and both must exit 0. Two revisions must follow, and every earlier one must be in the chain. | No revision replaced | Revisions 2 and 3 replaced |
 
-The copies of configurations 1 and cluster 5 are second versions, which ran on 5303cbd with [one later fix](bug-backup-with-missing-blobs-and-node-down.md).
-With a quorum of 3, the first published nothing, because [the gate refused one site](bug-whitening-refuses-small-site.md). The second does not test [what stays open](bug-forks-from-old-disks.md).
+The copies of configurations 1 and cluster 5 are second versions, which ran on 5303cbd with [one later fix](bugs/backup-with-missing-blobs-and-node-down.md).
+With a quorum of 3, the first published nothing, because [the gate refused one site](bugs/whitening-refuses-small-site.md). The second does not test [what stays open](bugs/forks-from-old-disks.md).
 
 The campaign `fault_campaign.py` needs one change in `check_history.py`: check N8 has `versions in ({1}, {2}, {3}, {4})`, which admits format version 4. Its runs are not counted here.
 

@@ -43,7 +43,7 @@ cells count floor plans above an AUC of 0.95 for the best blind attack. The lear
 | 16 | 0 | 1 | 35 / 259 | 22 / 199 |
 
 Noise that leaves most of the leak already costs three quarters of the learning, and noise that hides the plans stops it. **It loses.** The last row also shows
-[results that are published after eight reverts](bug-harm-within-the-gates.md).
+[results that are published after eight reverts](bugs/harm-within-the-gates.md).
 
 ## Small pools
 

@@ -2,7 +2,7 @@
 
 A model checked that a command which is killed and repeated has the effect of one run. `strace` sent SIGKILL at the Nth call of a system call, for each N until the command
 ended by itself. The command then ran again on real node processes, and the pool's state was compared. After `configure`, `upgrade`, `reconcile`, `revert`, `pause`, `revoke` and `reinstate`,
-the administrator's checkpoint also had to be a new one. Each sweep ran once, after the fixes in [the restore's entry](bug-interrupted-restore.md).
+the administrator's checkpoint also had to be a new one. Each sweep ran once, after the fixes in [the restore's entry](bugs/interrupted-restore.md).
 
 | Command | Kills at `fsync` | At `sendto` | At `unlink` | Repetitions that exit 1 and change nothing |
 |---|---|---|---|---|
@@ -29,4 +29,4 @@ A second model read the code and agrees. It repeated two kills on 3 real nodes: 
 
 **Limits.** `strace` counts each thread's calls separately, so a kill at a second thread's Nth call is hidden by the first thread's. Only `rotate-certificates` and `remove-node` ran with 3 nodes. No round opened
 between a kill and its repetition, except for `abort`; `tests/administration/test_repeated_commands.py` covers that for `revert`. `configure` did not change the recipe or the validation logs.
-A round between a `reinstate` and its repetition has [its own entry](bug-repeated-reinstatement.md).
+A round between a `reinstate` and its repetition has [its own entry](bugs/repeated-reinstatement.md).

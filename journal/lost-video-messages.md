@@ -1,6 +1,6 @@
 # Lost video messages, and other ordinary files that were refused
 
-[Indexing now reads all stamps](bug-video-topic-corrupt-frames.md), which replaces the choice below.
+[Indexing now reads all stamps](bugs/video-topic-corrupt-frames.md), which replaces the choice below.
 
 ## The problem
 
@@ -25,7 +25,7 @@ What remains: a frame that the camera skipped before the encoder counts as a los
 camera that falls below two thirds of its initial rate. 
 Without stamps and with regular log times, only the bitstream can show a loss. For H.264 we read `frame_num`, which misses only a run of losses whose length is a multiple of its
 period. FFmpeg's HEVC decoder refused all 6 losses that we tried. dav1d refused 3 of 6 and gave the right frames for the others, which proves nothing for real scenes. A VP9 frame
-names its references by slot, so only [its entropy coding](bug-vp9-loss-hidden-by-times.md) can show a loss.
+names its references by slot, so only [its entropy coding](bugs/vp9-loss-hidden-by-times.md) can show a loss.
 
 ## The other faults
 

@@ -111,7 +111,7 @@ The maintainers ran these on the same machine, with unchanged limits:
 In that round, an API worker was paused from before the opening until after the deadline, and two other nodes were then cut off from the sites. The run's logs were not kept, and a repetition that kept them passed,
 so the cause is unknown. The workloads `double-faults`, `local-faults` and those of the `full` preset's faults, and `mutate`, were not repeated on `403abf0`.
 
-Both failures of `links` overlapped a test suite with [real-time priority](bug-tests-inherit-real-time-priority.md), which is a likely cause but not a proven one. The reductions that published took at most 3.2 s.
+Both failures of `links` overlapped a test suite with [real-time priority](bugs/tests-inherit-real-time-priority.md), which is a likely cause but not a proven one. The reductions that published took at most 3.2 s.
 
 ## Release 0.3.0
 

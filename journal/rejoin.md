@@ -49,7 +49,7 @@ Cases that the first sketch missed:
 - An operator can reuse the untouched output of `pool init` for a replacement. So one node's `first-start` file proves nothing,
   and a new cluster forms only if all nodes have theirs.
 - A node whose rejoin always fails would retake the lock forever. Its retry delay grows beyond the lock's timeout. That alone took
-  [too many attempts](bug-failing-rejoin-holds-lock.md).
+  [too many attempts](bugs/failing-rejoin-holds-lock.md).
 
 ## When there is no quorum: now
 

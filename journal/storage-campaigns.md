@@ -53,7 +53,7 @@ Those runs paused the node, had two sites, and damaged at most four files of a k
 | 1 | One | `tmp\|metadata` | 15 of 15 passed: 10 recovered, and 5 reported the cause |
 | 1 | None | `tmp\|metadata` | 11 recovered and 2 failed. The run was stopped in case 14 of 15, failing reads of `metadata.sqlite-wal`, which has no result. |
 
-In both failures `metadata.sqlite-shm` was truncated or unreadable, and the node [died of `SIGBUS` without a message](bug-silent-sigbus.md).
+In both failures `metadata.sqlite-shm` was truncated or unreadable, and the node [died of `SIGBUS` without a message](bugs/silent-sigbus.md).
 
 #### Without a selection
 
@@ -73,9 +73,9 @@ The failures on a single node:
 | Restarted | Case | Result |
 |---|---|---|
 | None | `metadata.sqlite-shm fail_reads` | The silent `SIGBUS`, now fixed |
-| None | `metadata.sqlite-shm truncate_file`, `metadata.sqlite-wal fail_reads` | The node [stayed up](bug-damaged-database-keeps-node-up.md), logged `database disk image is malformed`, and served no status. Now fixed. |
+| None | `metadata.sqlite-shm truncate_file`, `metadata.sqlite-wal fail_reads` | The node [stayed up](bugs/damaged-database-keeps-node-up.md), logged `database disk image is malformed`, and served no status. Now fixed. |
 | None | `metadata.sqlite-wal truncate_file` | It timed out too. Its node's log was not examined. It passes with that fix. |
-| One | `blobs/pieces-v1/record/0/*`, all three damages | The [status was refused](bug-status-needs-configuration.md) instead of counting the loss. Now fixed. |
+| One | `blobs/pieces-v1/record/0/*`, all three damages | The [status was refused](bugs/status-needs-configuration.md) instead of counting the loss. Now fixed. |
 
 These are all 3-node cases that started. No other has a result in this run. Each failure is the timeout of 180 s.
 

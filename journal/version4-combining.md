@@ -5,7 +5,7 @@ Pairs of figures are held-out ratios at 1 and 5 steps, averaged over the last te
 
 ## The weight cap
 
-Its factor of 3/4 was not tuned. [The bug's page](bug-quorum-counts-deltas-not-weight.md) has the alternatives. No honest round below missed its quorum.
+Its factor of 3/4 was not tuned. [The bug's page](bugs/quorum-counts-deltas-not-weight.md) has the alternatives. No honest round below missed its quorum.
 
 | Honest pool | Runs | Capped rounds | Version 3 | Change with the cap |
 |---|---|---|---|---|
