@@ -5,7 +5,6 @@ import itertools
 from types import SimpleNamespace
 
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
@@ -18,7 +17,7 @@ from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.protocol.round_budget import compute_version_3_budget
+from coframe.protocol.round_budget import fit_round_budget
 from tests.node.test_round_timer import PINNED, SAVED
 
 HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
@@ -52,7 +51,7 @@ def node(monkeypatch):
     node = SimulatedNode()
     for module in (clock, round_view):
         monkeypatch.setattr(module, "time", node)
-    node.clock = RoundClock(1, 0, RoundTimer(RoundPolicy(1), compute_version_3_budget(RoundPolicy(1))), node)
+    node.clock = RoundClock(1, 0, RoundTimer(RoundPolicy(1), fit_round_budget(RoundPolicy(1))), node)
     return node
 
 
@@ -70,8 +69,8 @@ def test_storage_failures_stop_the_time_only_on_a_majority(node, failing_nodes, 
     assert node.advance_time(30, failing_nodes) == expected_s
 
 
-@pytest.mark.parametrize(("has_api_worker", "expected_s"), [((True, False, False), 0), ((False, True, UNSET), 30)])
-def test_time_runs_only_while_a_majority_has_an_api_worker_or_an_earlier_release(node, has_api_worker, expected_s):
+@pytest.mark.parametrize(("has_api_worker", "expected_s"), [((True, False, False), 0), ((False, True, True), 30)])
+def test_time_runs_only_while_a_majority_has_an_api_worker(node, has_api_worker, expected_s):
     node.available = {index: replace(HEALTHY, has_api_worker=value) for index, value in enumerate(has_api_worker)}
     assert node.advance_time(30) == expected_s
 

@@ -17,7 +17,7 @@ from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import SigningKey
 
 POLICY = RoundPolicy(1, interval_ms=420_000, deadline_ms=100_000, extension_ms=50_000, challenge_timeout_ms=20_000)
-LATEST_CLOSE_S, AUDIT_CUTOFF_S = 270, 390
+LATEST_CLOSE_S, AUDIT_CUTOFF_S = 306.666, 405
 ANSWER = describe_blob(BlobKind.SUBMISSION, 1, b"answer")
 
 
@@ -30,8 +30,8 @@ PINNED = create_slot("slow")
 SAVED = replace(PINNED, node_index=0)
 
 
-def create_config(policy, version=2):
-    return SimpleNamespace(rounds=policy, version=version)
+def create_config(policy):
+    return SimpleNamespace(rounds=policy)
 
 
 def create_timer(config):
@@ -46,7 +46,7 @@ policies = st.builds(
     extension_ms=st.integers(0, 600_000),
     challenge_timeout_ms=st.integers(100, 600_000),
 )
-configs = st.builds(create_config, policies, st.sampled_from([2, 3]))
+configs = st.builds(create_config, policies)
 fractions = st.floats(0, 1)
 FAULTS = {
     "disturbance": lambda timer, now, _: timer.record_disturbance(now),
@@ -90,25 +90,24 @@ def test_budget_fills_the_interval_and_lengthens_no_setting(config):
     assert 0 <= budget.extension_ms <= policy.extension_ms
     assert 0 < budget.challenge_timeout_ms <= policy.challenge_timeout_ms
     assert budget.allowance_ms >= budget.publication_ms > 0
-    assert compute_round_budget(create_config(fit_round_policy(config), config.version)) == budget
+    assert compute_round_budget(create_config(fit_round_policy(config))) == budget
 
 
 def test_default_interval_keeps_the_default_deadline():
-    config = create_config(RoundPolicy(10), 3)
+    config = create_config(RoundPolicy(10))
     assert (describe_shortening(config), compute_round_budget(config).deadline_ms) == (None, 780_000)
-    long_extension = create_config(RoundPolicy(10, extension_ms=600_000), 3)
+    long_extension = create_config(RoundPolicy(10, extension_ms=600_000))
     assert compute_round_budget(long_extension) == compute_round_budget(config)
 
 
-def test_version_2_shortens_the_defaults_of_release_0_1():
-    released = create_config(RoundPolicy(10, deadline_ms=720_000, extension_ms=120_000))
-    assert fit_round_policy(released) == RoundPolicy(10, deadline_ms=600_000, extension_ms=60_000)
-    assert "deadline_s = 600 instead of 720" in describe_shortening(released)
+def test_deadline_that_does_not_fit_the_interval_is_shortened():
+    config = create_config(RoundPolicy(10, deadline_ms=900_000))
+    assert fit_round_policy(config) == RoundPolicy(10, deadline_ms=810_000, extension_ms=0)
+    assert "deadline_s = 810 instead of 900" in describe_shortening(config)
 
 
-@pytest.mark.parametrize(("version", "expected_s"), [(2, 115), (3, 100)])
-def test_answers_share_one_timeout_from_version_3(version, expected_s):
-    timer = create_timer(create_config(POLICY, version))
+def test_answers_share_one_timeout():
+    timer, expected_s = create_timer(create_config(POLICY)), 100
     for answer_count, now in enumerate((80, 88, 95)):
         timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
     assert (list_reasons(timer, expected_s - 0.1), list_reasons(timer, expected_s)) == ([], [Reason.AUDIT_TIMEOUT])
@@ -116,7 +115,7 @@ def test_answers_share_one_timeout_from_version_3(version, expected_s):
 
 def test_slow_site_whose_node_dies_at_the_deadline_is_included_within_the_default_interval():
     """At 3 Mbit/s, a payload of 6.7 MB takes 18 s, and answers of 2.6 MB take 7 s."""
-    timer = create_timer(create_config(RoundPolicy(1), 3))
+    timer = create_timer(create_config(RoundPolicy(1)))
     timer.record_slot(create_slot("accepted", node_index=0, verdict=Verdict(None)), 10)
     timer.record_slot(PINNED, 762)
     for now in range(762, 781):
@@ -154,7 +153,7 @@ def test_site_that_answers_within_the_stated_timeout_is_never_refused(config, fa
     timer = create_timer(config)
     now = saved_fraction * timer.budget.latest_close_ms / 1000
     apply_faults(timer, faults, 0, now)
-    answer_timeout_s = timer.budget.timeout_count * timer.budget.challenge_timeout_ms / 1000 / EXCHANGE_COUNT
+    answer_timeout_s = timer.budget.challenge_timeout_ms / 1000 / EXCHANGE_COUNT
     for answer_count, delay in enumerate(delays):
         timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
         released_at, now = now, now + delay * answer_timeout_s

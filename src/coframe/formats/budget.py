@@ -2,13 +2,12 @@
 
 from msgspec.structs import replace
 
-from coframe.formats import get_round_format
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.round_budget import RoundBudget
+from coframe.protocol.round_budget import RoundBudget, fit_round_budget
 
 
 def compute_round_budget(config: PoolConfig) -> RoundBudget:
-    return get_round_format(config.version).compute_round_budget(config.rounds)
+    return fit_round_budget(config.rounds)
 
 
 def fit_round_policy(config: PoolConfig) -> RoundPolicy:

@@ -11,7 +11,6 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import DEFAULT_QUORUM, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
 from coframe.protocol.releases import RELEASE
-from coframe.protocol.round_budget import RoundBudget
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,7 +20,6 @@ class RoundFormat:
     audit: AuditScheme
     combining: CombiningRules
     records: RecordRules
-    compute_round_budget: Callable[[RoundPolicy], RoundBudget]
     allows_encoder: bool = False  # Whether the stem may have a pretrained encoder.
     default_round_policy: RoundPolicy = field(default_factory=lambda: RoundPolicy(DEFAULT_QUORUM))
 

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from coframe.client.attempt import INITIAL_CHUNK_BYTES, Attempt
 from coframe.client.requests import Request
 from coframe.client.transport import PoolClient
-from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes
@@ -197,12 +196,6 @@ class SilentSite(SimulatedSite):
 class SlowSite(SimulatedSite):
     """Finishes its upload, and its answers, ``strength`` seconds before each limit that the pool has stated."""
 
-    _answers_per_timeout = 1
-
-    async def prepare_submission(self, current: Round) -> PreparedSubmission | None:
-        self._answers_per_timeout = EXCHANGE_COUNT // compute_round_budget(current.config).timeout_count
-        return await super().prepare_submission(current)
-
     async def deliver_submission(self, submission: PreparedSubmission) -> None:
         pool, round_number = self.client.pool, submission.commitment.message.round_number
         current = await pool.get_round()
@@ -215,7 +208,7 @@ class SlowSite(SimulatedSite):
     async def _send_slow_answer(self, submission: PreparedSubmission, challenge: Challenge) -> SubmissionStatus:
         received_at = time.monotonic()
         answer = await asyncio.to_thread(submission.compute_answer, challenge)
-        spare_s = self._get_spare_time(challenge.timeout_ms // self._answers_per_timeout, len(answer))
+        spare_s = self._get_spare_time(challenge.timeout_ms // EXCHANGE_COUNT, len(answer))
 
         async def delay_chunk(offset: int) -> None:
             fraction = min(1.0, (offset + INITIAL_CHUNK_BYTES) / len(answer))

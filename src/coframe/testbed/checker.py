@@ -311,7 +311,7 @@ def _check_attendance(
 def _has_answered_in_time(site: SiteRound, submission: Submission, budget: RoundBudget) -> bool:
     """Return whether the site sent the missing answer well within the timeout, counted from its challenges."""
     last_index, used_s = len(submission.answers), 0.0
-    for exchange_index in range(0 if budget.is_timeout_shared else last_index, last_index + 1):
+    for exchange_index in range(last_index + 1):
         received_s = min(site.challenges.get(exchange_index, {}).values(), default=None)
         if received_s is None or (sent_s := site.answers_sent_s.get(exchange_index)) is None:
             return False

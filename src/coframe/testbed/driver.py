@@ -14,12 +14,11 @@ from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.client.credentials import Credentials
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import ClientOptions, PoolClient
-from coframe.formats import get_round_format
 from coframe.model.data import Episodes
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.round_budget import fit_round_budget
 from coframe.protocol.rounds import RoundReport, RoundResult
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.testbed.barrier import BarrierServer, derive_barrier_token
@@ -207,8 +206,7 @@ class Simulation:
         """Await ``work`` and report its progress. Raises ``CoframeError`` if no site advances for too long."""
         policy, site_count = self.workload.pool.build_round_policy(), self.workload.run.participant_count
         timeout_s = STALL_TIMEOUT_S + sum(fault.duration_s for fault in self.workload.fault)
-        round_format = get_round_format(FORMAT_VERSION)
-        timeout_s += round_format.compute_round_budget(policy).total_ms / 1000
+        timeout_s += fit_round_budget(policy).total_ms / 1000
         task = asyncio.create_task(work)
         totals, changed_at = None, time.monotonic()
         try:

@@ -15,7 +15,6 @@ from coframe.formats.version2.result_check import ResultCheck
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_2_RECORDS
-from coframe.protocol.round_budget import compute_version_2_budget
 
 _ADDED_SETTINGS = (
     *("architecture", "predictor_width", "decoder_width", "delta_encoding", "delta_access"),
@@ -53,5 +52,4 @@ VERSION_2 = RoundFormat(
     audit=VERSION_2_AUDIT,
     combining=VERSION_2_COMBINING,
     records=VERSION_2_RECORDS,
-    compute_round_budget=compute_version_2_budget,
 )

@@ -14,7 +14,6 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import WARMUP_STEPS
 from coframe.protocol.pool_config import DEFAULT_QUORUM, DEFAULT_QUORUM_PERCENT, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import VERSION_3_RECORDS
-from coframe.protocol.round_budget import compute_version_3_budget
 
 
 def check_config(config: PoolConfig) -> None:
@@ -48,5 +47,4 @@ VERSION_3 = RoundFormat(
     audit=VERSION_3_AUDIT,
     combining=VERSION_3_COMBINING,
     records=VERSION_3_RECORDS,
-    compute_round_budget=compute_version_3_budget,
 )

@@ -159,15 +159,13 @@ class RoundTimer:
         subject = f"challenge {len(step.slot.answers) + 1} of {EXCHANGE_COUNT} was not answered"
         # An answer that is arriving may be a second attempt, after a fault that only the site could see.
         limit_s = timeout_s * (2 if step.is_in_transfer(now) else 1)
-        if self.budget.is_timeout_shared and step.earlier_site_time_s + site_time_s >= limit_s:
+        if step.earlier_site_time_s + site_time_s >= limit_s:
             return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms of the receipt")
-        if site_time_s >= limit_s:
-            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms")
         if not is_cut_off:
             return None
         # Otherwise a forger could run into the cutoff on purpose, and abandon its last challenge at no cost.
-        if step.earlier_site_time_s + site_time_s >= (audit_ms := self.budget.timeout_count * timeout_ms) / 1000:
-            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {audit_ms} ms of the receipt")
+        if step.earlier_site_time_s + site_time_s >= timeout_s:
+            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms of the receipt")
         return Refusal(
             Reason.ROUND_TIMEOUT,
             f"{subject} when the round's audits ended, {self.budget.audit_cutoff_ms} ms after its opening; "
