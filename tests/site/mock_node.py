@@ -16,9 +16,17 @@ from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.nodes import hash_node_urls
+from coframe.protocol.pool_log import (
+    LOG_SYNC_PATH,
+    LOG_UPLOAD_PATH,
+    RECOVERY_REVISIONS_PATH,
+    RECOVERY_WEIGHTS_PATH,
+    LogSegment,
+    WitnessReport,
+)
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rollback import RollbackProof
-from coframe.protocol.rounds import Commitment, Receipt, Refusal
+from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import MockPool, Slot, wait_until
@@ -68,6 +76,10 @@ class MockNode:
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
                 web.post("/v1/rounds/{round}/proof", self._get_proof),
                 web.get("/v1/checkpoint", self._reply_null),
+                web.post(LOG_SYNC_PATH, self._synchronize_log),
+                web.post(LOG_UPLOAD_PATH, self._receive_log),
+                web.post(RECOVERY_REVISIONS_PATH, self._receive_revisions),
+                web.put(RECOVERY_WEIGHTS_PATH + "/{digest}", self._receive_weights),
                 web.get("/v1/round", self._get_round),
                 web.post("/v1/rollback", self._receive_rollback_proof),
                 web.get("/v1/head", self._get_head),
@@ -132,7 +144,7 @@ class MockNode:
 
     @web.middleware
     async def _authenticate(self, request: web.Request, handler: Callable) -> web.StreamResponse:
-        if request.path == "/ready":
+        if request.path in ("/ready", LOG_SYNC_PATH):  # A site sends both in the background.
             return await handler(request)
         self.targets.append(request.raw_path)
         await self._pass_point("request", request)
@@ -211,6 +223,27 @@ class MockNode:
     async def _wait_for_change(self, request: web.Request, condition: Callable[[], bool]) -> None:
         with contextlib.suppress(TimeoutError):
             await wait_until(condition, int(request.query["wait_ms"]) / 1000)
+
+    async def _synchronize_log(self, request: web.Request) -> web.Response:
+        log, report = self.pool.log, decode_message(await request.read(), WitnessReport)
+        await wait_until(lambda: not (self.is_paused or self.is_cut_off or self.is_busy))
+        if log.refuses_key:
+            return build_reply(Refusal(Reason.UNAUTHENTICATED, "the key is not enrolled"), 401)
+        log.reports.append(report)
+        await self._wait_for_change(request, lambda: log.has_news(report))
+        return build_reply(log.build_update(report))
+
+    async def _receive_log(self, request: web.Request) -> web.Response:
+        self.pool.log.adopt_segment(decode_message(await request.read(), LogSegment))
+        return build_reply(None)
+
+    async def _receive_revisions(self, request: web.Request) -> web.Response:
+        self.pool.log.supplied_revisions += decode_message(await request.read(), list[Signed[Revision]])
+        return build_reply(None)
+
+    async def _receive_weights(self, request: web.Request) -> web.Response:
+        self.pool.blobs[request.match_info["digest"]] = await request.read()
+        return build_reply(None)
 
     async def _get_round(self, request: web.Request) -> web.Response:
         pool = self.pool

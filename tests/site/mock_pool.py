@@ -37,6 +37,7 @@ from coframe.protocol.rounds import (
     select_accepted,
 )
 from coframe.protocol.signatures import Signed, SigningKey
+from tests.site.mock_log import MockLog
 
 ROUND_SECRET = "5" * 64
 
@@ -71,6 +72,7 @@ class MockPool:
         config_blob = self.add_blob(encode_message(config))
         genesis_weights = self.add_blob(weights.tobytes(), BlobKind.REVISION)
         self.revisions = [Revision(0, ZERO_DIGEST, 0, config_blob, ZERO_DIGEST, 0, genesis_weights, None)]
+        self.log = MockLog(self.key)
         self._generator = np.random.default_rng(1)
 
     def add_blob(self, data: bytes, kind: BlobKind = BlobKind.RECORD) -> BlobRef:
@@ -100,6 +102,7 @@ class MockPool:
             version=self.config.version,
         )
         self.records.append(record)
+        self.log.append_entry()
         return record
 
     def end_round(self, is_published: bool = True, omit_submission: bool = False) -> None:
@@ -118,6 +121,7 @@ class MockPool:
         result = rules.build_result(report, self.add_blob(encode_message(report)), self.revisions[-1])
         self.indices[record.round_number] = rules.index_type(report)
         self.results[record.round_number] = (result, revision)
+        self.log.append_entry(revision)
 
     def publish_revisions(self, count: int) -> None:
         for _ in range(count):

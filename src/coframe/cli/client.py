@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 
 import click
 
+from coframe.admin.administrator_log import follow_log, store_log
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.client.credentials import load_credentials
@@ -56,7 +57,8 @@ def run_with_client(
         while True:
             async with PoolClient(current, options) as client:
                 try:
-                    return await operation(client)
+                    async with follow_log(client, directory):
+                        return await operation(client)
                 except CoframeError as error:
                     is_refused = isinstance(error, RefusalError) and error.reason == Reason.UNAUTHENTICATED
                     if not (is_refused or is_repeatable):
@@ -79,6 +81,7 @@ def run_with_checkpoint(directory: Path, operation: Callable[[PoolClient], Await
         result = await operation(client)
         try:
             await update_checkpoint(client, directory)
+            await store_log(client, directory)
         except (CoframeError, OSError) as error:
             click.echo(f"warning: the change is made, but only the sites keep it for a restore: {error}", err=True)
         return result

@@ -241,8 +241,6 @@ def _differs_at(log: WitnessLog, other: WitnessLog, index: int) -> bool:
 
 
 def _compact_log(log: WitnessLog) -> WitnessLog:
-    """Drop the entries before the newest final snapshot."""
-    offsets = (
-        offset for offset, entry in enumerate(log.entries) if entry.is_snapshot and entry.index <= log.final_index
-    )
-    return replace(log, entries=log.entries[max(offsets, default=0) :])
+    """Drop the entries before the newest snapshot. A node replaces an abandoned snapshot with one of its own."""
+    offset = max(offset for offset, entry in enumerate(log.entries) if entry.is_snapshot)
+    return replace(log, entries=log.entries[offset:])

@@ -41,7 +41,7 @@ _ADVICE = {
     Reason.INVALID_FRAME: _CHECK_INSTALLATION,
     Reason.RESIDUAL_LIMIT: _CHECK_LOGS,
     Reason.VALIDATION_LIMIT: _CHECK_LOGS,
-    Reason.ROUND_LOST: "The pool was restored from a backup that predates this round. No action is needed.",
+    Reason.ROUND_LOST: "The nodes started from disks or a backup that predate this round. No action is needed.",
     Reason.REQUEST_TOO_LARGE: (
         "Raise the body size limit of the proxy in front of the nodes (in nginx, client_max_body_size). Unanswered "
         "audits suspend the site."
@@ -97,6 +97,9 @@ def classify_failure(failure: Exception) -> tuple[str, str]:
 
 
 def summarize_entry(entry: HistoryEntry) -> EntrySummary:
+    if entry.is_abandoned:
+        message = "the pool lost this round when its nodes were restarted or restored, and did not keep its outcome"
+        return EntrySummary(Reason.ROUND_LOST, message, get_advice(Reason.ROUND_LOST))
     verdict = entry.verdict
     # An error is no cause if the delta was accepted after all, or if the pool ended or lost the round.
     is_error_irrelevant = (

@@ -26,7 +26,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Refusal
+from coframe.protocol.rounds import Refusal, Revision
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
@@ -136,8 +136,8 @@ class SiteAgent:
         self._directory = directory
         self._settings = settings
         self._remaining_round_count = round_count
-        self._exported_revision: int | None = None
-        self._scored_revision: int | None = None
+        self._exported_revision: Revision | None = None
+        self._scored_revision: Revision | None = None
         self._needs_tuning = settings.tuned_export_path is not None  # The file may be of other settings or logs.
         self._export_writer = ExportWriter(directory, settings)
         self._revision_jobs = RevisionJobs(self._update_export)
@@ -349,12 +349,12 @@ class SiteAgent:
         if site.chain.head is None:
             return
         head = site.get_head()
-        needs_export = self._settings.export_path is not None and head.number != self._exported_revision
+        needs_export = self._settings.export_path is not None and head != self._exported_revision
         # A skipped round downloads no weights. Before a round has ended, the stored head may be obsolete.
         may_download = needs_export if self._has_ended_round else _holds_base_of_next_round(site)
         if site.weights.digest != head.weights.digest and not may_download:
             return
-        needs_jobs = head.number != self._scored_revision if self._has_ended_round else self._needs_tuning
+        needs_jobs = head != self._scored_revision if self._has_ended_round else self._needs_tuning
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
             if not (needs_export or needs_jobs):
                 await self._export_writer.update_export()  # Training can have fitted the first rotation.
@@ -370,7 +370,7 @@ class SiteAgent:
                 layout = await asyncio.to_thread(contributor.logs.resolve_layout, assets.stem)
                 metadata = describe_revision(site.pool.credentials.identity.pool_id, head.number, hash_message(head))
                 self._export_writer.revision = ExportedRevision(config.model, assets, weights, layout, metadata)
-                self._exported_revision = head.number
+                self._exported_revision = head
             await self._export_writer.update_export()
             check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.
 
@@ -388,7 +388,7 @@ class SiteAgent:
         pool_id = site.pool.credentials.identity.pool_id
         if self._has_ended_round:
             self._revision_jobs.submit_revision(model, pool_id, hash_message(head), may_report)
-            self._scored_revision = head.number
+            self._scored_revision = head
         else:
             self._revision_jobs.submit_tuning(model, pool_id, hash_message(head))
             self._needs_tuning = False

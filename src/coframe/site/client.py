@@ -21,8 +21,10 @@ from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.pool_log import Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
 from coframe.protocol.signatures import Signed
+from coframe.site.abandonment import RoundAbandonedError, build_abandoned_entry
 from coframe.site.advice import classify_failure
 from coframe.site.chain import LAGGING_NODE_DELAY_S
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
@@ -74,6 +76,7 @@ class SiteClient(PoolFollower):
         # Awaited before a permitted round trains. It may raise ``CoframeError`` to submit nothing in that round.
         self.before_training: Callable[[Round], Awaitable[None]] | None = None
         self._outcome_check: asyncio.Task[None] | None = None
+        self._submission_epoch: Epoch | None = None  # When the newest upload began.
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -133,12 +136,25 @@ class SiteClient(PoolFollower):
 
     async def _complete_round(self, current: Round | None, round_number: int) -> HistoryEntry | None:
         failure: Exception | None = None
+
+        async def contribute_delta(opened: Round | None) -> None:
+            nonlocal failure
+            try:
+                await self._contribute_until_done(opened, round_number)
+                failure = None
+            except (CoframeError, OSError) as error:
+                logger.warning("no delta was completed", round=round_number, cause=str(error))
+                failure = error
+
+        async def repeat_submission() -> None:
+            if self.should_repeat_submission(round_number):
+                await contribute_delta(None)
+
+        await contribute_delta(current)
         try:
-            await self._contribute_until_done(current, round_number)
-        except (CoframeError, OSError) as error:
-            logger.warning("no delta was completed", round=round_number, cause=str(error))
-            failure = error
-        outcome = await self.wait_for_outcome(round_number)
+            outcome = await self.wait_for_outcome(round_number, repeat_submission)
+        except RoundAbandonedError:
+            return build_abandoned_entry(round_number, None)
         if current is None:
             # The pending round may be long past. Without this, the site would first download its obsolete weights.
             await self.chain.follow_revision(await self.pool.get_head())
@@ -149,6 +165,11 @@ class SiteClient(PoolFollower):
                 raise
             logger.warning("the pool no longer has the revision's weights", round=round_number, cause=error.message)
         return await self.finish_round(outcome, failure)
+
+    def should_repeat_submission(self, round_number: int) -> bool:
+        """Return whether the pool has recovered since the upload began. It may then lack the delta or an answer."""
+        is_pending = self._get_pending_submission(round_number) is not None
+        return is_pending and self._submission_epoch != self.witness.get_epoch()
 
     async def _contribute_until_done(self, current: Round | None, round_number: int) -> None:
         """Resume a pending delta after each I/O error, as a restart would. An unanswered audit is an offense."""
@@ -321,6 +342,7 @@ class SiteClient(PoolFollower):
 
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
+        self._submission_epoch = self.witness.get_epoch()
         status = await self.pool.submit_payload(submission.commitment, submission.payload, before_chunk)
         commitment = submission.commitment.message
         expected = Receipt(commitment.round_number, commitment.participant, hash_message(commitment))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from coframe.protocol.encoding import HashedMessage, RoundVersion, encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.pool_log import LogHead
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
@@ -41,6 +42,7 @@ class Evidence(HashedMessage, frozen=True):
     version: RoundVersion = 1
     proof: ReportProof | UnsetType = UNSET  # Version 2, in place of ``report``.
     entry_proof: EntryProof | UnsetType = UNSET  # Version 3, in place of ``report``.
+    log_heads: tuple[Signed[LogHead], ...] | UnsetType = UNSET  # Version 5: the site's, and the one that replaces it.
 
     def with_proof(self, proof: ReportProof | EntryProof | None) -> "Evidence":
         if isinstance(proof, EntryProof):

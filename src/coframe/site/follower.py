@@ -1,36 +1,44 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Final, Self
 
 import structlog
+from msgspec import UNSET
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.client.credentials import Credentials, save_node_urls
+from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
 from coframe.concurrency.background import LatestJobRunner
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
-from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
+from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import Epoch, LogConflictError, LogSegment
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof, is_record_ahead
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
+from coframe.site.abandonment import RoundAbandonedError, abandon_rounds
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
 from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
 from coframe.site.options import SiteOptions
+from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import SiteStore
 from coframe.site.weights import WeightsFile
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 
 ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
+FIRST_LOG_VERSION: Final = 5
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
 FORK_REPORT_TIMEOUT_S = 10.0
 
@@ -57,6 +65,14 @@ def is_roster_replica(entry: RosterEntry) -> bool:
     return entry.public_key is not None and entry.index * ROSTER_COPY_COUNT % entry.roster_size < ROSTER_COPY_COUNT
 
 
+def _is_reissued(known: Signed[RoundRecord], signed: Signed[RoundRecord]) -> bool:
+    """A restored pool's placeholder for a lost round has no secret, and is no second record."""
+    return known.message != signed.message and ZERO_DIGEST not in (
+        known.message.secret_hash,
+        signed.message.secret_hash,
+    )
+
+
 class PoolFollower:
     """Use as an async context manager. It holds the lock on ``directory`` until it is closed."""
 
@@ -64,13 +80,22 @@ class PoolFollower:
         self.options = options = options or SiteOptions()
         self.store = SiteStore(directory)
         self.pool = PoolClient(credentials, options.client)
-        self.chain = ChainFollower(self.pool, self.store)
+        head = self.store.state.head
+        log_file = LogFile(
+            self.store.work_directory,
+            head is not None and head.message.version >= FIRST_LOG_VERSION and head.message.number > 0,
+        )
+        self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
+        self.witness.on_conflict = self._save_log_conflict
+        self.chain = ChainFollower(self.pool, self.store, self.witness)
         self.weights = WeightsFile(self.store.work_directory)
         self._cache = options.cache
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._checkpoint_update: asyncio.Task[None] | None = None
-        self._last_round = self.store.state.last_committed_round
+        self._returned_record: RoundRecord | None = None  # The newest that ``wait_for_round`` has returned or skipped.
+        self._prefetch: tuple[BlobRef, asyncio.Task[None]] | None = None  # Of weights whose revision is not final yet.
         self._best_weights_digest: str | None = None  # Of the copy that this process has made.
+        self._log_conflict: str | None = None  # The one whose evidence is saved.
         self._start_check_id: str | None = None
         self._start_check_answers = LatestJobRunner("the pool's start check was not answered")
         self.pool.connection.on_start_check = self._answer_start_check
@@ -79,6 +104,7 @@ class PoolFollower:
 
     async def __aenter__(self) -> Self:
         await asyncio.to_thread(self.weights.load_file)
+        await self.witness.__aenter__()
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -88,6 +114,8 @@ class PoolFollower:
         await self._cancel_checkpoint_update()
         self.pool.connection.on_start_check = None
         self._start_check_answers.cancel_jobs()
+        await self._finish_prefetch(None)
+        await self.witness.close()
         await self.pool.close()
         self.store.close()
 
@@ -102,14 +130,69 @@ class PoolFollower:
         If the round is open, the site holds its base weights.
         """
         while True:
-            status = await self.pool.get_round(self._last_round, MAX_WAIT_MS)
+            epoch = self.witness.get_epoch()
+            if (status := await self._poll_round(self._get_last_round())) is None:
+                continue
             await self._report_rollback(status.record)
             if (signed := status.record) is not None and self._is_new_record(signed):
-                await self._adopt_record(signed, status.phase)
+                await self._adopt_record(signed, status.phase, epoch)
                 loading = self._load_round(signed, status.phase)
                 if current := await run_until_first(loading, self._wait_for_outage(signed.message.round_number)):
                     return current
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
+
+    def _get_last_round(self) -> int:
+        """Return the number of the newest round that the site is done with. An abandoned round does not count."""
+        state = self.store.state
+        if state.record is None or (returned := self._returned_record) is None:
+            return state.last_committed_round
+        is_current = returned == state.record.message or returned.round_number < state.record.message.round_number
+        return max(state.last_committed_round, returned.round_number if is_current else 0)
+
+    def _has_pool_recovered(self) -> bool:
+        """Return whether the pool has resumed in another epoch since it last served the site's newest record."""
+        state, epoch = self.store.state, self.witness.get_epoch()
+        return state.record is not None and state.record_epoch is not UNSET and epoch not in (None, state.record_epoch)
+
+    async def _poll_round(self, after: int) -> RoundStatus | None:
+        """Wait for a round after ``after``, and compare it with the site's newest. A recovery ends the wait with None.
+
+        An opening is served before it is final, so a recovery can abandon it, and its number then has another record.
+        """
+        if await self.chain.apply_discontinuities():
+            return None
+        epoch, known = self.witness.get_epoch(), self.store.state.record
+        if known is not None and self._has_pool_recovered():
+            after = min(after, known.message.round_number - 1)
+        status: RoundStatus | None = await run_until_first(
+            self.pool.get_round(after, MAX_WAIT_MS),
+            self._wait_for_log(lambda: epoch not in (None, self.witness.get_epoch())),
+        )
+        if status is None or (signed := status.record) is None or known is None:
+            return status
+        if (number := signed.message.round_number) == known.message.round_number and _is_reissued(known, signed):
+            await self.witness.fetch_current_log()
+            if self._has_pool_recovered():
+                await abandon_rounds(self.store, number)
+                return None
+            description = f"the pool signed two different records for round {number}"
+            evidence = Evidence(Violation.REISSUED_ROUND, description, records=(known, signed))
+            logger.error(description, evidence=str(save_evidence(self.store.directory, evidence)))
+        if number >= known.message.round_number and epoch not in (None, self.store.state.record_epoch):
+            await self.store.update_state(record_epoch=epoch)
+        return status
+
+    async def _wait_for_log(self, predicate: Callable[[], object]) -> Any:
+        await self.witness.changes.wait_until(predicate)
+
+    def _save_log_conflict(self, error: LogConflictError, segment: LogSegment) -> None:
+        if (head := self.witness.log.head) is not None and str(error) != self._log_conflict:
+            path = save_evidence(
+                self.store.directory,
+                Evidence(Violation.FORK, str(error), version=FIRST_LOG_VERSION, log_heads=(head, segment.head)),
+            )
+            logger.error(str(error), evidence=str(path))
+            self._log_conflict = str(error)
 
     async def _wait_for_outage(self, max_round_number: int) -> Any:
         """Return None once requests keep failing although the pool has opened a round after ``max_round_number``.
@@ -126,10 +209,10 @@ class PoolFollower:
                 record = (await self.pool.get_round(0, MIN_WAIT_MS)).record
                 is_overtaken = record is not None and record.message.round_number > max_round_number
 
-    async def _adopt_record(self, signed: Signed[RoundRecord], phase: str) -> None:
+    async def _adopt_record(self, signed: Signed[RoundRecord], phase: str, epoch: Epoch | None) -> None:
         async with self._report_fork():
             await self.chain.follow_record(signed)
-        await self.chain.save_head(record=signed)
+        await self.chain.save_head(record=signed, record_epoch=epoch or UNSET)
         # An ended round's addresses may be older than those that the site has learned since.
         if phase != "ended" and self.pool.connection.adopt_node_urls(signed.message.node_urls or ()):
             await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
@@ -148,7 +231,7 @@ class PoolFollower:
         is_open = phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
             await self.synchronize_weights(record.base_weights)
-        self._last_round = record.round_number
+        self._returned_record = record
         return Round(signed, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
 
     async def _report_rollback(self, current: Signed[RoundRecord] | None) -> None:
@@ -250,19 +333,68 @@ class PoolFollower:
     def _is_new_record(self, signed: Signed[RoundRecord]) -> bool:
         known, number = self.store.state.record, signed.message.round_number
         if known is not None and number == known.message.round_number and signed.message != known.message:
-            if ZERO_DIGEST in (known.message.secret_hash, signed.message.secret_hash):
-                self._last_round = max(self._last_round, number)  # A restored pool's placeholder for a lost round.
-                return False
-            description = f"the pool signed two different records for round {number}"
-            evidence = Evidence(Violation.REISSUED_ROUND, description, records=(known, signed))
-            self._last_round = max(self._last_round, number)
-            logger.error(description, evidence=str(save_evidence(self.store.directory, evidence)))
-        return number > self._last_round and (known is None or number >= known.message.round_number)
+            self._returned_record = known.message
+        return number > self._get_last_round() and (known is None or number >= known.message.round_number)
 
-    async def wait_for_outcome(self, round_number: int) -> RoundOutcome:
+    async def wait_for_outcome(
+        self, round_number: int, on_recovery: Callable[[], Awaitable[None]] | None = None
+    ) -> RoundOutcome:
+        """Return once the round has ended and its revision is final. The weights are downloaded meanwhile.
+
+        ``on_recovery`` is awaited whenever the pool resumes with the round still open. Raises ``RoundAbandonedError``.
+        """
         if self._checkpoint_update is not None:
             await asyncio.shield(self._checkpoint_update)
         self.pool.connection.return_to_first_node()
+        if self.store.state.record_epoch is UNSET and (epoch := self.witness.get_epoch()) is not None:
+            await self.store.update_state(record_epoch=epoch)
+        while True:
+            outcome: RoundOutcome | None = await run_until_first(
+                self._poll_outcome(round_number),
+                self._wait_for_log(self._has_pool_recovered),
+                self._start_prefetch(round_number),
+            )
+            if outcome is not None:
+                return outcome
+            status = await self._poll_round(round_number)
+            if (known := self.store.state.record) is None:
+                raise RoundAbandonedError(round_number)
+            if status is not None and status.record is not None and status.record.message == known.message:
+                if on_recovery is not None and status.phase != "ended":
+                    await on_recovery()
+            else:
+                await asyncio.sleep(LAGGING_NODE_DELAY_S)
+
+    async def _start_prefetch(self, round_number: int) -> Any:
+        """Start to download the round's update as soon as the log has its entry. Runs until it is cancelled."""
+
+        def find_revision() -> Revision | None:
+            revision = next((entry.revision for entry in reversed(self.witness.log.entries) if entry.revision), None)
+            is_expected = revision is not None and revision.round_number == round_number
+            return revision if is_expected else None
+
+        async def download_revision(revision: Revision) -> None:
+            with suppress(
+                CoframeError, OSError
+            ):  # ``synchronize_weights`` repeats the download, and reports the error.
+                await self._keep_revert_target(revision)
+                await self._download_update(revision)
+
+        await self._wait_for_log(find_revision)
+        if self._prefetch is None and (revision := find_revision()) is not None and self._has_base_weights(revision):
+            self._prefetch = revision.weights, asyncio.create_task(download_revision(revision))
+        await asyncio.Future()
+
+    async def _finish_prefetch(self, weights: BlobRef | None) -> None:
+        """Wait for a prefetch of ``weights``, and cancel any other."""
+        if self._prefetch is not None:
+            prefetched, task = self._prefetch
+            if prefetched != weights:
+                task.cancel()
+            await asyncio.wait([task])
+            self._prefetch = None
+
+    async def _poll_outcome(self, round_number: int) -> RoundOutcome:
         while (outcome := await self.pool.get_outcome(round_number, MAX_WAIT_MS)) is None:
             with suppress(RefusalError):  # A pool that has gone back has not opened the round, and so does not end it.
                 await self._report_rollback((await self.pool.get_round(0, MIN_WAIT_MS)).record)
@@ -281,6 +413,7 @@ class PoolFollower:
         saving = asyncio.create_task(self.chain.save_head())
         try:
             if outcome.revision is not None:
+                await self._finish_prefetch(self.get_head().weights)
                 await self._keep_revert_target(outcome.revision.message)
                 await self.synchronize_weights(self.get_head().weights)
         finally:
@@ -293,13 +426,13 @@ class PoolFollower:
 
     async def synchronize_weights(self, weights: BlobRef) -> None:
         """Download one update if that is enough, and otherwise the whole model."""
+        await self._finish_prefetch(weights)
         if self.weights.digest == weights.digest:
             return
         head = self.get_head()
         if head.weights == weights and head.update is not None and self._has_base_weights(head):
             try:
-                codec = get_round_format(head.version).combining.update_codec
-                await self.weights.download_update(self.pool, codec, head.update, weights)
+                await self._download_update(head)
                 return
             except (IntegrityError, RefusalError) as error:
                 if isinstance(error, RefusalError) and error.reason != Reason.NOT_FOUND:
@@ -307,6 +440,11 @@ class PoolFollower:
                 logger.warning("the update failed; downloading the whole model", cause=str(error))
         self.check_disk_limit(weights.size)
         await self.weights.download_weights(self.pool, weights)
+
+    async def _download_update(self, revision: Revision) -> None:
+        if revision.update is not None:
+            codec = get_round_format(revision.version).combining.update_codec
+            await self.weights.download_update(self.pool, codec, revision.update, revision.weights)
 
     def _has_base_weights(self, revision: Revision) -> bool:
         known = {recent.number: recent.weights for recent in self.chain.recent_revisions}

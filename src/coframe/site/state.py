@@ -7,7 +7,7 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -21,6 +21,7 @@ from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
+from coframe.protocol.pool_log import Discontinuity, Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
@@ -78,6 +79,11 @@ class StateChecksums(Message, frozen=True):
     transition_count: Digest  # Applies only while there is a pending submission.
 
 
+class AppliedDiscontinuity(Message, frozen=True):
+    discontinuity: Discontinuity
+    abandoned_head: Signed[Revision] | None  # None if the pool kept every revision that the site had adopted.
+
+
 class SiteState(Message, frozen=True):
     head: Signed[Revision] | None = None  # The newest verified revision.
     record: Signed[RoundRecord] | None = None  # The newest verified round record.
@@ -88,6 +94,8 @@ class SiteState(Message, frozen=True):
     # A node's Unix time at the newest commitment. It counts only in place of a time that is in the future.
     node_commitment_time_ms: Count | UnsetType = UNSET
     unchecked: tuple[PendingSubmission, ...] | UnsetType = UNSET  # Of ended rounds whose outcome was unavailable.
+    record_epoch: Epoch | UnsetType = UNSET  # The pool served ``record`` in this epoch or a later one.
+    discontinuities: tuple[AppliedDiscontinuity, ...] | UnsetType = UNSET
     checksums: StateChecksums | UnsetType = UNSET  # Set only in the file.
 
 
@@ -103,6 +111,7 @@ class HistoryEntry(Message, frozen=True):
     warning: Refusal | None = None
     error_code: str | None = None  # Why there is no verdict: a reason code, or a code of the site's own.
     error_message: str | None = None
+    is_abandoned: Literal[True] | UnsetType = UNSET  # The pool no longer has the round, and can reuse its number.
 
 
 class History(Message, frozen=True):
@@ -365,21 +374,32 @@ class SiteStore:
 
     def append_history(self, entry: HistoryEntry) -> None:
         """Add ``entry`` unless its round has a final one already, and drop the oldest entries."""
-        with self._history_lock:
-            self._append_history(entry)
 
-    def _append_history(self, entry: HistoryEntry) -> None:
+        def add_entry(entries: list[HistoryEntry]) -> list[HistoryEntry]:
+            for index, known in enumerate(entries):
+                if known.round_number == entry.round_number and not known.is_abandoned:
+                    entries[index] = entry if known.error_code == UNCHECKED_CODE else known
+                    return entries
+            return [*entries, entry]
+
+        self._update_history(add_entry)
+
+    def abandon_history(self, is_abandoned: Callable[[HistoryEntry], bool]) -> None:
+        self._update_history(
+            lambda entries: [replace(entry, is_abandoned=True) if is_abandoned(entry) else entry for entry in entries]
+        )
+
+    def _update_history(self, change: Callable[[list[HistoryEntry]], list[HistoryEntry]]) -> None:
         path = self.work_directory / HISTORY_FILE_NAME
-        try:
-            entries = read_history(self.directory).entries
-        except IntegrityError:
-            # No promise depends on the history, so it must not keep the site from finishing a round.
-            path.replace(path.with_name(CORRUPT_HISTORY_FILE_NAME))
-            entries = ()
-        by_round = {other.round_number: other for other in entries}
-        if (known := by_round.get(entry.round_number)) is None or known.error_code == UNCHECKED_CODE:
-            history = History(tuple((by_round | {entry.round_number: entry}).values())[-MAX_HISTORY_LENGTH:])
-            write_file_atomically(path, encode_message(history), PRIVATE_FILE_MODE)
+        with self._history_lock:
+            try:
+                entries = read_history(self.directory).entries
+            except IntegrityError:
+                # No promise depends on the history, so it must not keep the site from finishing a round.
+                path.replace(path.with_name(CORRUPT_HISTORY_FILE_NAME))
+                entries = ()
+            if (updated := tuple(change(list(entries)))[-MAX_HISTORY_LENGTH:]) != entries:
+                write_file_atomically(path, encode_message(History(updated)), PRIVATE_FILE_MODE)
 
     def append_revisions(self, revisions: Sequence[Signed[Revision]]) -> None:
         """Keep ``revisions`` for a pool that is restored from a backup. The site itself needs only its head."""

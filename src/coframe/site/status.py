@@ -11,6 +11,7 @@ from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import SiteError, assess_scores
+from coframe.site.abandonment import describe_abandonment
 from coframe.site.advice import DISK_FULL_ADVICE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import is_pool_full
 from coframe.site.evaluation_files import ScoreHistory, load_record
@@ -53,12 +54,15 @@ class SiteStatus:
     notices: list[str]  # What keeps the site from taking part now, each with its remedy.
     model_error: SiteError | None  # Of the newest revision that the daemon has scored.
     lacks_held_out_episodes: bool
+    discontinuities: list[str]  # What each one abandoned.
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
     credentials, state = load_credentials(directory), read_state(directory)
-    rounds = [_summarize_ended_round(entry) for entry in read_history(directory).entries]
-    if state.pending is not None and all(entry.round != state.pending.record.message.round_number for entry in rounds):
+    entries = read_history(directory).entries
+    rounds = [_summarize_ended_round(entry) for entry in entries]
+    ended_rounds = {entry.round_number for entry in entries if not entry.is_abandoned}
+    if state.pending is not None and state.pending.record.message.round_number not in ended_rounds:
         rounds.append(_summarize_pending_round(state.pending))
     head = None if state.head is None else state.head.message
     history = load_record(directory, ScoreHistory)
@@ -73,6 +77,7 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         _list_notices(directory, state),
         assess_scores(credentials.name, history.scores) if history and history.scores else None,
         history is not None and not history.scores,
+        [describe_abandonment(applied) for applied in state.discontinuities or ()],
     )
 
 
@@ -97,7 +102,7 @@ def _summarize_ended_round(entry: HistoryEntry) -> RoundSummary:
         None if entry.warning is None else entry.warning.message,
         entry.receipt,
         None if entry.verdict is None else entry.verdict.measurements,
-        entry.revision,
+        None if entry.is_abandoned else entry.revision,
         entry.ended_at_ms,
     )
 

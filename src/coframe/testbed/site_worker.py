@@ -183,8 +183,14 @@ class SiteWorker:
         if site.on_upload_progress is not None:
             item.report_upload_fraction(1.0)
         self._barrier.add(Stage.ANSWERED.format_key(number))
+
+        async def repeat_submission() -> None:
+            if item.submission is not None and client.should_repeat_submission(pool_round):
+                with self._record_failure(profile, pool_round):
+                    await site.deliver_submission(item.submission)
+
         with self._record_failure(profile, pool_round):
-            item.outcome = await client.wait_for_outcome(pool_round)
+            item.outcome = await client.wait_for_outcome(pool_round, repeat_submission)
             await client.apply_outcome(item.outcome)
             time_s, head = self._recorder.get_time(), client.get_head()
             self._recorder.record_event(

@@ -50,7 +50,7 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
         )
     for path, description in status.evidence.items():
         click.echo(f"The pool broke a promise: {description}. Proof: {path}")
-    for notice in status.notices:
+    for notice in (*status.discontinuities, *status.notices):
         click.echo(notice)
 
 

@@ -1,0 +1,60 @@
+"""The administrator's copy of the pool log. It has each change that a command has reported, whatever the sites have."""
+
+import asyncio
+import os
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from coframe.client.log_file import LogFile
+from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.members import Role
+
+SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits only the delay of the command.
+
+
+@asynccontextmanager
+async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]:
+    """Act as a witness during a command, if ``client`` is an administrator's. That answers a recovery.
+
+    A site's commands are no witnesses: they can run on a copy of its credentials, which lacks what it acknowledged.
+    """
+    is_synchronized = asyncio.Event()
+
+    async def run_witness() -> None:
+        try:
+            file = LogFile(directory)
+            if not file.path.exists() and (await client.get_member()).role != Role.ADMINISTRATOR:
+                return
+            async with Witness(client, file if os.access(directory, os.W_OK) else None) as witness:
+                with suppress(CoframeError):
+                    await witness.synchronize_log()
+                is_synchronized.set()
+                await asyncio.Future()
+        except (CoframeError, OSError):
+            pass  # The command reports what keeps it from the pool.
+        finally:
+            is_synchronized.set()
+
+    task = asyncio.create_task(run_witness())
+    try:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(is_synchronized.wait(), SYNC_TIMEOUT_S)
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def store_log(client: PoolClient, directory: Path) -> None:
+    """Return once ``directory`` durably has the entries of every change that ``client`` has made."""
+    witness = Witness(client, LogFile(directory))
+    try:
+        await witness.synchronize_log()
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:  # A pool of an earlier release has no log before `coframe pool upgrade`.
+            raise
+    finally:
+        await witness.close()

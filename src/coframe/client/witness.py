@@ -1,0 +1,167 @@
+"""A member's part in the pool log: it stores each entry, acknowledges it, and answers each recovery."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Self
+
+import structlog
+from msgspec.structs import replace
+
+from coframe.client.log_file import LogFile
+from coframe.client.transport import PoolClient
+from coframe.concurrency.tasks import Notifier
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.pool_log import (
+    LOG_SYNC_PATH,
+    LOG_UPLOAD_PATH,
+    Epoch,
+    LogConflictError,
+    LogSegment,
+    LogUpdate,
+    RecoveryNeeds,
+    WitnessLog,
+    apply_update,
+    check_segment,
+    list_new_discontinuities,
+)
+
+MIN_POLL_INTERVAL_S = 0.1  # Between two requests that bring nothing new.
+RETRY_TIMEOUT_S = 5.0
+MIN_ERROR_DELAY_S = 0.5
+MAX_ERROR_DELAY_S = 15.0
+
+Supplier = Callable[[PoolClient, RecoveryNeeds], Awaitable[None]]
+
+logger = structlog.get_logger()
+
+
+class Witness:
+    """``async with Witness(client, file)`` follows the log in the background. Without a file, nothing is durable.
+
+    It has its own connection, since each failure would move the uploads of ``client`` to another node.
+    """
+
+    def __init__(self, client: PoolClient, file: LogFile | None = None, supply_data: Supplier | None = None) -> None:
+        self.log = WitnessLog() if file is None else file.read_log()  # Only ever what is durable.
+        self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
+        self.changes = Notifier()
+        self._client, self._file, self._supply_data = client, file, supply_data
+        monitor = client.connection.monitor
+        options = dataclasses.replace(
+            client.connection.options, retry_timeout_s=RETRY_TIMEOUT_S, observer=None, monitor=monitor
+        )
+        self._pool = PoolClient(client.credentials, options)
+        self._supplied: tuple[Epoch, RecoveryNeeds] | None = None
+        self._store_lock = asyncio.Lock()
+        self._task: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> Self:
+        self._task = asyncio.create_task(self._follow_log())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        if self._task is not None and self._task.cancel():
+            await asyncio.wait([self._task])
+        await self._pool.close()
+
+    def get_epoch(self) -> Epoch | None:
+        """Return the epoch of the newest entry. It changes when the pool has resumed, and not while it recovers."""
+        return None if self.log.head is None else self.log.head.message.epoch
+
+    async def synchronize_log(self) -> None:
+        """Return once a node has received the witness's report and has nothing to add."""
+        while await self._exchange_report(0):
+            pass
+
+    async def fetch_current_log(self) -> None:
+        """Like ``synchronize_log``, but wait through an outage, and keep the stored log if the pool's is refused."""
+        while True:
+            try:
+                await self.synchronize_log()
+                return
+            except UnavailableError:
+                await asyncio.sleep(MIN_POLL_INTERVAL_S)
+            except (RefusalError, LogConflictError):
+                return
+
+    async def _follow_log(self) -> None:
+        error_delay_s = MIN_ERROR_DELAY_S
+        while True:
+            started_at = time.monotonic()
+            try:
+                if not await self._exchange_report(MAX_WAIT_MS):
+                    await asyncio.sleep(started_at + MIN_POLL_INTERVAL_S - time.monotonic())
+                error_delay_s = MIN_ERROR_DELAY_S
+            except UnavailableError:  # The client has waited between its attempts. The pool may be about to recover.
+                await asyncio.sleep(MIN_POLL_INTERVAL_S)
+            except (CoframeError, OSError) as error:
+                is_refused = getattr(error, "reason", None) in (Reason.UNAUTHENTICATED, Reason.NOT_FOUND)
+                if not is_refused and error_delay_s == MIN_ERROR_DELAY_S:
+                    logger.warning("the pool log is not stored", cause=str(error))
+                self._pool.connection.leave_node(self._pool.connection.node_index)
+                await asyncio.sleep(error_delay_s)
+                error_delay_s = min(2 * error_delay_s, MAX_ERROR_DELAY_S)
+
+    async def _exchange_report(self, wait_ms: int) -> bool:
+        """Send one report and act on the reply. Return whether the next report will differ."""
+        self._pool.connection.set_node_urls(self._client.connection.node_urls)
+        log, supplied = self.log, self._supplied
+        update = await self._send_report(wait_ms)
+        await self._store_update(update)
+        if update.is_log_requested:
+            await self._upload_log()
+            await asyncio.sleep(MIN_POLL_INTERVAL_S)  # The node may not have seen the upload yet.
+        elif update.needs is not None and (request := (update.claim.message.epoch, update.needs)) != supplied:
+            if self._supply_data is not None:
+                await self._supply_data(self._pool, update.needs)
+            self._supplied = request
+        return update.is_log_requested or self.log.build_report() != log.build_report() or self._supplied != supplied
+
+    async def _send_report(self, wait_ms: int) -> LogUpdate:
+        report = self.log.build_report()
+        if self._supplied is not None and report.promise and report.promise.message.epoch == self._supplied[0]:
+            report = replace(report, supplied=self._supplied[1])
+        send_request = partial(self._pool.request, "POST", f"{LOG_SYNC_PATH}?wait_ms={wait_ms}", LogUpdate, report)
+        try:
+            return await send_request()
+        except RefusalError as error:
+            if error.reason != Reason.UNAUTHENTICATED or report.head is None:
+                raise
+        await self._upload_log()  # A pool that was rolled back learns the witness's key from it.
+        return await send_request()
+
+    async def _upload_log(self) -> None:
+        if (log := self.log).head is not None:
+            await self._pool.request("POST", LOG_UPLOAD_PATH, object, LogSegment(log.head, log.entries))
+
+    async def _store_update(self, update: LogUpdate) -> None:
+        pool_id = self._pool.credentials.identity.pool_id
+        await self._pool.verify_signatures(update.claim, None if update.segment is None else update.segment.head)
+        if (claimed_id := update.claim.message.pool) != pool_id:
+            raise IntegrityError(f"the node's epoch is of pool {claimed_id}, expected {pool_id}")
+        if update.segment is not None:
+            check_segment(update.segment, pool_id)
+
+        def apply_change(log: WitnessLog) -> WitnessLog:
+            updated = apply_update(log, update)
+            for discontinuity in list_new_discontinuities(log, updated):
+                self._pool.trust_root.verify_root_message(discontinuity)
+            return updated
+
+        async with self._store_lock:
+            try:
+                if (updated := apply_change(self.log)) is not self.log and self._file is not None:
+                    updated = await asyncio.to_thread(self._file.update_log, self.log, apply_change)
+            except LogConflictError as error:
+                if self.on_conflict is not None and update.segment is not None:
+                    self.on_conflict(error, update.segment)
+                raise
+            self.log = updated
+        self.changes.notify()
