@@ -191,9 +191,8 @@ class MockNode:
     async def _refuse_endpoint(self, _: web.Request) -> web.Response:
         return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
 
-    async def _get_next_round(self, request: web.Request) -> web.Response:
-        if (config := self.pool.next_config) is None:
-            return await self._refuse_endpoint(request)
+    async def _get_next_round(self, _: web.Request) -> web.Response:
+        config = self.pool.next_config or self.pool.config
         return build_reply(NextRound(self.pool.add_blob(encode_message(config)), config.rounds.quorum))
 
     async def _get_time(self, _: web.Request) -> web.Response:

@@ -55,7 +55,7 @@ class MockPool:
     def __init__(self, config: PoolConfig, assets: bytes, weights: np.ndarray, roster: Roster) -> None:
         self.key = SigningKey(bytes(32))
         self.config = config
-        self.next_config: PoolConfig | None = None  # None imitates nodes without /v1/next-round.
+        self.next_config: PoolConfig | None = None  # None stands for ``config``.
         self.roster = roster
         self.blobs: dict[str, bytes] = {}
         self.records: list[RoundRecord] = []
