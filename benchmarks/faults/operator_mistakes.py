@@ -45,7 +45,7 @@ def replace_directory(path: Path, source: Path | None) -> Iterator[None]:
     if source is None:
         path.mkdir()
     else:
-        shutil.copytree(source, path, ignore=shutil.ignore_patterns("*.tmp", "partial", "working-v1"))
+        shutil.copytree(source, path, ignore=shutil.ignore_patterns("*.tmp", "partial", "working-v2"))
     yield
     shutil.rmtree(path)
     original.rename(path)

@@ -30,8 +30,7 @@ from blake3 import blake3
 
 from coframe.admin.pki import create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
-from coframe.node.api.bodies import RequestBody, close_bypassed_connection
-from coframe.node.workers.api_worker import READ_BUFFER_SIZE
+from coframe.node.api.bodies import READ_BUFFER_SIZE, RequestBody
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.storage.blobs import BlobStore, PeerNetwork, Redundancy, StorageOptions, get_submission_directory
@@ -70,8 +69,7 @@ async def serve_worker(directory: Path, network: PeerNetwork, redundancy: Redund
 
         async def handle_upload(request: web.Request) -> web.Response:
             blob = BlobRef(BlobKind.SUBMISSION, 1, request.match_info["digest"], request.content_length)
-            with RequestBody(request) as body:
-                await store.receive_upload(blob.digest, blob, 0, body.read_into)
+            await store.receive_upload(blob.digest, blob, 0, RequestBody(request).read_into)
             response = web.StreamResponse()
             await response.prepare(request)  # The receipt.
             async with evaluator_slots:
@@ -80,7 +78,6 @@ async def serve_worker(directory: Path, network: PeerNetwork, redundancy: Redund
             return response
 
         application = web.Application()
-        application.on_response_prepare.append(close_bypassed_connection)
         application.router.add_put("/{digest}", handle_upload)
         runner = web.AppRunner(application, access_log=None, read_bufsize=READ_BUFFER_SIZE)
         await runner.setup()

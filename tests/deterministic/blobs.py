@@ -87,23 +87,28 @@ class SimulatedBlobStore:
         raise UnavailableError(f"no reachable node has blob {blob.digest}")
 
     async def get_upload_offset(self, upload_id: str) -> int:
-        return len(self._host.uploads.get(upload_id, b""))
+        return len(self._find_upload(upload_id))
 
-    async def receive_upload(self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader, permit=None):
-        if offset > len(stored := self._host.uploads.get(upload_id, b"")):
+    async def receive_upload(
+        self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader, permit=None, *, may_use_reserve=False
+    ) -> None:
+        if offset > len(stored := self._find_upload(upload_id)):
             raise RefusalError(Reason.OFFSET_MISMATCH, f"offset is {offset}, expected at most {len(stored)}")
         data = self._host.uploads[upload_id] = bytearray(stored[:offset])
-        await self._receive_body(blob, data, read_body, permit)
+        try:
+            await self._receive_body(blob, data, read_body, permit)
+        except RefusalError as error:
+            if error.reason is not Reason.PAYLOAD_HASH_MISMATCH:
+                raise
+            for index in self._world.list_connected_nodes(self._host.index):
+                self._world.nodes[index].uploads.pop(upload_id, None)
+            raise RefusalError(Reason.OFFSET_MISMATCH if offset else error.reason, error.message) from error
         self._host.uploads.pop(upload_id, None)
 
-    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit=None, upload_id=None, offset=0) -> None:
-        if upload_id is None:
-            return await self._receive_body(blob, bytearray(), read_body, permit)
-        try:
-            await self.receive_upload(upload_id, blob, offset, read_body, permit)
-        finally:
-            if len(self._host.uploads.get(upload_id, b"")) == blob.size:
-                del self._host.uploads[upload_id]
+    def _find_upload(self, upload_id: str) -> bytes:
+        """Return the longest start of the upload that a reachable node has."""
+        indices = {self._host.index, *self._world.list_connected_nodes(self._host.index)}
+        return max((self._world.nodes[index].uploads.get(upload_id, b"") for index in sorted(indices)), key=len)
 
     async def release(self, blob: BlobRef) -> None:
         pass

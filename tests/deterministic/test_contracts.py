@@ -53,12 +53,12 @@ async def cluster(request, tmp_path):
     await cluster.close()
 
 
-@pytest.mark.parametrize("method", ["put", "receive_upload", "receive_answer"])
+@pytest.mark.parametrize("method", ["put", "receive_upload"])
 @pytest.mark.parametrize("stopped_index", range(NODE_COUNT))
 async def test_a_write_survives_any_minority(cluster, method, stopped_index):
     blob, data = create_blob(1000)
     arguments = {"put": (blob, data), "receive_upload": (blob.digest, blob, 0, stream_bytes(data))}
-    await getattr(cluster.stores[0], method)(*arguments.get(method, (blob, stream_bytes(data))))
+    await getattr(cluster.stores[0], method)(*arguments[method])
     await cluster.stop_node(stopped_index)
     for index in set(range(NODE_COUNT)) - {stopped_index}:
         assert await cluster.stores[index].get(blob) == data

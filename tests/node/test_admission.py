@@ -46,8 +46,8 @@ async def test_sender_counts_toward_the_backlog_after_it_has_passed_its_permit_o
     assert (counts, admission.count_payloads()) == ([1], 0)
 
 
-@pytest.mark.parametrize(("upload_offset", "can_move"), [(0, True), (1, False)])
-async def test_repeated_commitment_can_move_unless_the_node_holds_part_of_the_payload(upload_offset, can_move):
+@pytest.mark.parametrize("upload_offset", [0, 1])
+async def test_repeated_commitment_can_move_to_another_node(upload_offset):
     blobs = SimpleNamespace(get_upload_offset=AsyncMock(return_value=upload_offset))
     runtime = SimpleNamespace(settings=SimpleNamespace(node_index=0), blobs=blobs)
     view = SimpleNamespace(state=SimpleNamespace(round_number=1), is_stalled=False)
@@ -60,7 +60,7 @@ async def test_repeated_commitment_can_move_unless_the_node_holds_part_of_the_pa
     await asyncio.sleep(0)
     assert admission.scheduler.waiter_count == 1
     admission.scheduler.shed_waiters(1, min_wait_s=0)
-    assert admission.scheduler.waiter_count == (0 if can_move else 1)
+    assert admission.scheduler.waiter_count == 0
     pinning.cancel()
     await asyncio.wait([pinning])
 

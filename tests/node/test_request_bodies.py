@@ -12,10 +12,11 @@ from aiohttp import web
 
 from coframe.admin.pki import create_authority, issue_certificate
 from coframe.node.api import bodies
-from coframe.node.api.bodies import InterruptedTransferError, RequestBody, close_bypassed_connection
+from coframe.node.api.bodies import READ_BUFFER_SIZE, InterruptedTransferError, RequestBody
+from coframe.storage.congestion import reset_connection
 from coframe.storage.tls import wrap_server_protocol
 
-DATA = random.Random(0).randbytes(bodies.MIN_DIRECT_SIZE + 12_345)
+DATA = random.Random(0).randbytes((16 << 20) + 12_345)
 
 
 @dataclass
@@ -23,15 +24,17 @@ class Server:
     reader: asyncio.StreamReader | None = None
     writer: asyncio.StreamWriter | None = None
     received: bytearray = field(default_factory=bytearray)
+    may_read: asyncio.Event = field(default_factory=asyncio.Event)
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def handle_upload(self, request):
         buffer, limit = memoryview(bytearray(1_000_003)), int(request.query.get("limit", 1 << 40))
         try:
-            with RequestBody(request) as body:
-                while len(self.received) < limit:
-                    self.received += buffer[: await body.read_into(buffer, 0.02)]
-                    await asyncio.sleep(0.001)
+            body = RequestBody(request)
+            await self.may_read.wait()
+            while len(self.received) < limit:
+                self.received += buffer[: await body.read_into(buffer, 0.02)]
+                await asyncio.sleep(0.001)
         except EOFError:
             return web.Response()
         except InterruptedTransferError:
@@ -52,8 +55,8 @@ class Server:
 async def connect_server(server_context, client_context):
     server, application = Server(), web.Application()
     application.router.add_put("/", server.handle_upload)
-    application.on_response_prepare.append(close_bypassed_connection)
-    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.1)
+    server.may_read.set()
+    runner = web.AppRunner(application, read_bufsize=READ_BUFFER_SIZE, shutdown_timeout=0.1)
     await runner.setup()
     create_protocol = wrap_server_protocol(runner.server, server_context)
     listener = await asyncio.get_running_loop().create_server(create_protocol, "127.0.0.1", 0)
@@ -84,14 +87,14 @@ def run_scenario(request, tmp_path):
 
 
 @pytest.mark.parametrize("first_size", [0, 1000, len(DATA) - 1, len(DATA)])
-def test_large_body_arrives_whole_and_ends_the_connection(run_scenario, first_size):
+def test_large_body_arrives_whole_and_keeps_the_connection(run_scenario, first_size):
     async def send_in_two_parts(server):
         server.send_head(f"Content-Length: {len(DATA)}")
         server.writer.write(DATA[:first_size])
         while len(server.received) < first_size:
             await asyncio.sleep(0.01)
-        server.writer.write(DATA[first_size:] + b"PUT / HTTP/1.1\r\nHost: node\r\n\r\n")
-        assert await server.read_reply() == (200, True)
+        server.writer.write(DATA[first_size:])
+        assert await server.read_reply() == (200, False)
         assert server.received == DATA
 
     run_scenario(send_in_two_parts)
@@ -114,7 +117,7 @@ def test_refusal_reaches_a_sender_that_is_still_sending(run_scenario):
     async def send_too_much(server):
         server.send_head(f"Content-Length: {len(DATA)}", "?limit=2000000")
         server.writer.write(DATA)
-        assert await server.read_reply() == (413, True)
+        assert (await server.read_reply())[0] == 413
 
     run_scenario(send_too_much)
 
@@ -131,6 +134,25 @@ def test_disconnection_ends_the_handler(run_scenario, is_reset):
         assert server.received == DATA[: len(server.received)]
 
     run_scenario(disconnect_midway)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+@pytest.mark.parametrize("size", [1000, 40_000])
+def test_bytes_before_a_disconnection_are_read_by_a_late_handler(run_scenario, is_reset, size):
+    async def disconnect_first(server):
+        server.may_read.clear()
+        server.send_head(f"Content-Length: {len(DATA)}")
+        server.writer.write(DATA[:size])
+        if is_reset:
+            reset_connection(server.writer.transport)
+        else:
+            server.writer.transport.abort()
+        await asyncio.sleep(0.1)  # The server can then see the disconnection before its handler reads.
+        server.may_read.set()
+        await server.is_finished.wait()
+        assert server.received == DATA[:size]
+
+    run_scenario(disconnect_first)
 
 
 @pytest.mark.parametrize("size", [2000, len(DATA)])

@@ -355,14 +355,14 @@ async def test_answer_that_every_proxy_refuses_as_too_large_is_a_permanent_error
         with pytest.raises(RefusalError, match=f"{len(DATA)} bytes.*body size limit") as caught:
             await client.send_answer(1, 0, DATA)
     assert caught.value.reason == Reason.REQUEST_TOO_LARGE
-    assert [node.targets.count("/v1/rounds/1/answers/0") for node in nodes] == [1, 1, 1]
+    assert [node.targets.count("/v1/rounds/1/answers/0?offset=0") for node in nodes] == [1, 1, 1]
 
 
 async def test_answer_that_one_proxy_refuses_goes_to_another_node(pool, nodes, client, commitment):
     await client.submit_payload(commitment, DATA)
     nodes[0].proxy_status = 413
     assert (await client.send_answer(1, 0, DATA)).challenge.exchange_index == 1
-    assert nodes[0].targets.count("/v1/rounds/1/answers/0") == 1
+    assert nodes[0].targets.count("/v1/rounds/1/answers/0?offset=0") == 1
 
 
 async def test_answer_is_not_sent_again_once_its_challenge_has_ended(pool, nodes, client, commitment):
@@ -370,7 +370,7 @@ async def test_answer_is_not_sent_again_once_its_challenge_has_ended(pool, nodes
     for node in nodes:
         node.proxy_status = 502
     answering = asyncio.create_task(client.send_answer(1, 0, DATA))
-    await wait_until(lambda: "/v1/rounds/1/answers/0" in nodes[1].targets)
+    await wait_until(lambda: "/v1/rounds/1/answers/0?offset=0" in nodes[1].targets)
     pool.results[1] = None
     async with asyncio.timeout(10):
         assert (await answering).challenge is None

@@ -98,7 +98,8 @@ class Attempt:
         self._link = client.options.link
         self._active_at = time.monotonic()
         self._local_wait_count = 0
-        self.upload_duration_s = 0.0  # What a failover would have to repeat.
+        self.upload_duration_s = 0.0  # Of the current request's body, so far.
+        self.has_advanced = False  # Whether the operation's transfer is further than in any earlier attempt.
         self.is_download = False  # Whether the current request reads a blob.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.

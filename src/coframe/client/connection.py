@@ -108,6 +108,8 @@ class Connection(ClientState):
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
             failed_at = time.monotonic()
+            if attempt.has_advanced:
+                failure_count, first_failure_at = 0, None
             # A node queues downloads, so this one may wait for the others that share the link.
             if first_failure_at is None or (
                 attempt.is_download and self.options.link.has_download_advanced(first_failure_at)
@@ -124,7 +126,7 @@ class Connection(ClientState):
                 node_failure_count = 0
                 if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
                     attempt.reset_connection()
-            if failure_count > 1:
+            if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
                 backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))
                 await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
 
@@ -142,7 +144,7 @@ class Connection(ClientState):
             raise UnavailableError(message, failure.reason)
 
     async def _should_leave_node(self, node_index: int, failure: RefusalError, node_failure_count: int) -> bool:
-        """A node that may be ready gets a second attempt: an upload resumes only on the node that has its bytes."""
+        """A node that may be ready gets a second attempt, which saves the nodes from moving an upload's bytes."""
         if failure.reason in (Reason.OFFSET_MISMATCH, Reason.RATE_LIMITED):
             return node_failure_count >= 8
         if isinstance(failure, IdleConnectionError):

@@ -21,7 +21,8 @@ from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.congestion import replace_bbr
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
-READ_BUFFER_BYTES = 1 << 20
+# aiohttp discards its buffer at a disconnect. With this limit it reads the socket only while the buffer is empty.
+READ_BUFFER_BYTES = 1
 TCP_KEEPALIVE_INTERVAL_S = 5
 TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.

@@ -9,12 +9,12 @@ from typing import Any, Self, TypeVar
 
 import structlog
 from blake3 import blake3
-from msgspec import UNSET
 
 from coframe.client.attempt import Attempt
 from coframe.client.connection import Connection
 from coframe.client.credentials import Credentials
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
+from coframe.client.uploads import Upload
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
     DeltaReader,
@@ -92,20 +92,15 @@ class PoolClient:
     async def submit_payload(
         self, commitment: Signed[Commitment], payload: Bytes, before_chunk: UploadHook | None = None
     ) -> SubmissionStatus:
-        """Send the commitment and whatever part of ``payload`` the node lacks. The returned status has a receipt."""
-        view = memoryview(payload).cast("B")
+        """Send the commitment and whatever part of ``payload`` the nodes lack. The returned status has a receipt."""
+        upload = Upload(f"/v1/rounds/{commitment.message.round_number}/payload", payload, None, before_chunk)
 
         async def upload_remainder(attempt: Attempt) -> SubmissionStatus:
             status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment))
             if status.receipt is None:
                 if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
                     raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")
-                start = status.upload_offset
-                target = f"/v1/rounds/{commitment.message.round_number}/payload?offset={start}"
-                hook = None if before_chunk is None else lambda offset: before_chunk(start + offset)
-                status = await attempt.send_request(
-                    Request("PUT", target, SubmissionStatus, body=view[start:], is_body_signed=False, before_chunk=hook)
-                )
+                status = await upload.send_remainder(attempt, status.upload_offset)
             if status.receipt is None:
                 raise UnavailableError("the node received the payload but returned no receipt")
             return status
@@ -113,37 +108,20 @@ class PoolClient:
         return await self._verify_status(await self.connection.run_operation(upload_remainder))
 
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
-        """After a failure, the answer is sent again only while its challenge is open. Those attempts resume."""
-        target, view = f"/v1/rounds/{round_number}/answers/{exchange_index}", memoryview(answer).cast("B")
-        is_retry, may_resume = False, True
-
-        async def send_request(attempt: Attempt, request: Request) -> SubmissionStatus:
-            status: SubmissionStatus = await attempt.send_request(request)
-            return status
+        """After a failure, the rest of the answer is sent only while its challenge is open."""
+        upload = Upload(f"/v1/rounds/{round_number}/answers/{exchange_index}", answer, hash_bytes(answer))
+        is_retry = False
 
         async def send_while_open(attempt: Attempt) -> SubmissionStatus:
-            nonlocal is_retry, may_resume
+            nonlocal is_retry
+            offset = 0
             if is_retry:
-                status = await send_request(attempt, _build_status_request(round_number, True))
+                status: SubmissionStatus = await attempt.send_request(_build_status_request(round_number, True))
                 if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
                     return status
-                # A node that has every byte is storing them, which a resumed request would interrupt.
-                if may_resume and (offset := status.answer_offset) is not UNSET and offset < len(view):
-                    request = Request(
-                        "PUT",
-                        f"{target}?offset={offset}",
-                        SubmissionStatus,
-                        body=view[offset:],
-                        body_hash=hash_bytes(view),
-                    )
-                    try:
-                        return await send_request(attempt, request)
-                    except RefusalError as error:
-                        if error.reason != Reason.UNAUTHENTICATED:
-                            raise
-                        may_resume = False  # A load balancer may have chosen a node of a release that ignores `offset`.
+                offset = status.answer_offset or 0
             is_retry = True
-            return await send_request(attempt, Request("PUT", target, SubmissionStatus, body=answer))
+            return await upload.send_remainder(attempt, offset)
 
         return await self._verify_status(await self.connection.run_operation(send_while_open))
 
@@ -278,7 +256,11 @@ class PoolClient:
         async def download_remainder(attempt: Attempt) -> None:
             if offset < blob.size:
                 target = format_blob_target(blob)
-                await attempt.send_request(Request("GET", target, range_start=offset, receive_chunk=receive_chunk))
+                request = Request("GET", target, range_start=offset, receive_chunk=receive_chunk)
+                try:
+                    await attempt.send_request(request)
+                finally:
+                    attempt.has_advanced = offset > request.range_start
             if hasher.hexdigest() != blob.digest:
                 raise IntegrityError(f"the downloaded blob has hash {hasher.hexdigest()}, expected {blob.digest}")
 

@@ -79,11 +79,11 @@ class SubmissionStatus(Message, frozen=True):
     """The state of the caller's submission in one round."""
 
     commitment_hash: Digest
-    upload_offset: Count  # The number of payload bytes that this node has.
+    upload_offset: Count  # The number of payload bytes that the nodes have.
     receipt: Signed[Receipt] | None
     challenge: Challenge | None  # The next unanswered challenge, once the delta is saved.
     verdict: Verdict | None
-    answer_offset: Count | UnsetType = UNSET  # On request: the bytes of the challenge's answer that this node has.
+    answer_offset: Count | UnsetType = UNSET  # On request: the bytes of the challenge's answer that the nodes have.
 
 
 class RoundOutcome(Message, frozen=True):

@@ -56,8 +56,8 @@ COMMON_PATTERNS = (
     "blobs/recoding.json",
     "blobs/partial/*",
     "blobs/quarantine/*",
-    "blobs/working-v1/files/*",
-    "blobs/working-v1/[!f]*/*",
+    "blobs/working-v2/complete/*/*",
+    "blobs/working-v2/[!c]*/*",
     "etcd/owner.json",
     "metrics/*",
     "round-index-v2.sqlite*",
@@ -82,10 +82,10 @@ LEFTOVER_COPIES = {
 }
 
 SHORT_CASES = {  # By the node count and the restarted nodes.
-    (3, "none"): [("blobs/working-v1/files/*", "flip_bit"), ("blobs/pieces-v1/record/0/*", "fail_reads")],
+    (3, "none"): [("blobs/working-v2/complete/*/*", "flip_bit"), ("blobs/pieces-v1/record/0/*", "fail_reads")],
     (3, "one"): [("blobs/pieces-v1/revision/*/*", "truncate_file")],
     (3, "all"): [("etcd/state/member/wal/*.wal", "flip_bit")],
-    (1, "none"): [("blobs/working-v1/files/*", "fail_reads")],
+    (1, "none"): [("blobs/working-v2/complete/*/*", "fail_reads")],
     (1, "one"): [("metadata.sqlite-wal", "truncate_file")],
 }
 

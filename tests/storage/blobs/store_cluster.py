@@ -10,6 +10,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.encoding import hash_bytes
 from coframe.storage.blobs import BlobStore, PeerNetwork, StorageOptions
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, count_stripes
@@ -57,6 +58,11 @@ async def wait_until(predicate: Callable[[], object]) -> None:
     async with asyncio.timeout(30):
         while not predicate():
             await asyncio.sleep(0.01)
+
+
+def count_stored_bytes(store: BlobStore, upload_id: str, includes_mirror: bool = False) -> int:
+    segments = store.working_copies.list_segments(hash_bytes(upload_id.encode()), includes_mirror)
+    return sum(segment.size for segment in segments)
 
 
 def flip_byte(path: Path, offset: int) -> None:

@@ -13,6 +13,8 @@ from coframe.storage.blobs import stripe_files, working_copies
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.maintenance import PoolProgress
 from coframe.storage.blobs.messages import CommitPiece, StorePiece
+from coframe.storage.blobs.segment_exchange import Mirror
+from coframe.storage.blobs.space import WriteClass
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes
 
@@ -50,12 +52,13 @@ async def send_slowly(store, data, on_first_part):
 
 @pytest.mark.parametrize("size", [SIZE, 2 * STRIPE_SIZE + 5])
 @pytest.mark.parametrize("is_unreadable", [False, True])
-async def test_damaged_working_copy_is_not_acknowledged(start_cluster, fail_reads, size, is_unreadable):
+async def test_damaged_working_copy_is_not_acknowledged(start_cluster, monkeypatch, fail_reads, size, is_unreadable):
+    monkeypatch.setattr(Mirror, "send_segments", lambda _: None)  # It could find the damage before the replication.
     cluster = await start_cluster(3)
     store, (blob, data) = cluster.stores[0], create_blob(size)
 
     def damage_working_copy():
-        [path] = cluster.directory.glob("0/working-v1/uploads/*/0")
+        [path] = cluster.directory.glob("0/working-v2/uploads/*/0-*")
         (fail_reads if is_unreadable else lambda path: flip_byte(path, 5000))(path)
 
     with pytest.raises(RefusalError, match="damaged on this node's disk") as refusal:
@@ -73,12 +76,15 @@ async def test_late_write_does_not_reach_the_next_upload(start_cluster, monkeypa
     write_parts = stripe_files.write_parts
 
     def write_late(*arguments, **options):
-        has_started.set()
-        may_continue.wait(30)
+        if not has_started.is_set():
+            has_started.set()
+            may_continue.wait(30)
         write_parts(*arguments, **options)
 
     monkeypatch.setattr(stripe_files, "write_parts", write_late)
-    writer = threading.Thread(target=store.working_copies.store_blob, args=(old_blob, memoryview(old_data), False))
+    writer = threading.Thread(
+        target=store.working_copies.store_blob, args=(old_blob, memoryview(old_data), WriteClass.NEW_PAYLOAD)
+    )
     writer.start()
     assert has_started.wait(30)
     store.working_copies.collect_ended_rounds(1)
@@ -128,20 +134,20 @@ async def test_scrubber_replaces_every_unreadable_piece(start_cluster, fail_read
 async def test_read_uses_the_peers_if_the_local_copy_is_unreadable(start_cluster, fail_reads, kind, number):
     pool = MaintainedCluster(await start_cluster(3))
     blob, store = await pool.save_blob(SIZE, kind), pool.cluster.stores[0]
-    for path in [*store.directory.path.glob("working-v1/files/*"), *store.directory.path.glob("pieces-v1/*/*/*")]:
+    for path in [*store.directory.path.glob("working-v2/complete/*/*"), *store.directory.path.glob("pieces-v1/*/*/*")]:
         fail_reads(path, number)
     assert bytes(await store.get(blob)) == pool.contents[blob]
 
 
 async def test_upload_that_is_discarded_while_it_opens_is_no_failure_of_the_node(start_cluster, monkeypatch):
     store, (blob, data) = (await start_cluster(1)).stores[0], create_blob(SIZE)
-    lock_state = working_copies._lock_state
+    lock_state = working_copies.open_locked_file
 
     def discard_and_lock(directory, *arguments):
-        store.working_copies.remove_directory(directory)
+        store.working_copies.discard_upload(directory.name)
         return lock_state(directory, *arguments)
 
-    monkeypatch.setattr(working_copies, "_lock_state", discard_and_lock)
+    monkeypatch.setattr(working_copies, "open_locked_file", discard_and_lock)
     with pytest.raises(RefusalError) as refusal:
         await store.receive_upload("upload", blob, 1, stream_bytes(data[1:]))
     assert refusal.value.reason is Reason.OFFSET_MISMATCH
@@ -155,8 +161,10 @@ async def test_answers_leave_room_for_the_revision_and_the_revision_for_the_repo
         with pytest.raises(RefusalError, match="does not fit"):
             for seed in seeds:
                 blob, data = create_blob(10_000, seed, kind)
-                is_answer = kind is BlobKind.SUBMISSION
-                await (store.receive_answer(blob, stream_bytes(data)) if is_answer else store.put(blob, data))
+                if kind is BlobKind.SUBMISSION:
+                    await store.receive_upload("answer", blob, 0, stream_bytes(data), may_use_reserve=True)
+                else:
+                    await store.put(blob, data)
                 assert store.directory.get_path(Piece(blob, 1)).exists()
                 stored_count += 1
         assert stored_count >= 4, kind

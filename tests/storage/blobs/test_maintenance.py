@@ -148,7 +148,7 @@ async def test_orphans_are_collected_only_after_their_round(start_cluster):
     assert (len(pool.cluster.get_holdings(orphan)), await store.get_upload_offset("unfinished")) == (3, 1000)
     await pool.end_round()
     assert not pool.cluster.get_holdings(orphan)
-    assert not any(pool.cluster.directory.glob("*/working-v1/*/*"))
+    assert not any(pool.cluster.directory.glob("*/working-v2/*/*"))
     pool.cluster.check_invariant(unassigned, unassigned_data)
     pool.check_invariant()
 

@@ -14,7 +14,7 @@ from coframe.node.rounds.opener import Opener, get_site_bytes
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.model_config import DeltaEncoding
 from tests.administration.live_pool import create_definition
-from tests.storage.blobs.store_cluster import PartReader, create_blob, wait_until
+from tests.storage.blobs.store_cluster import PartReader, count_stored_bytes, create_blob, wait_until
 
 
 @pytest.mark.parametrize("encoding", get_args(DeltaEncoding))
@@ -49,7 +49,7 @@ async def test_concurrent_slow_uploads_fit_on_disks_that_just_pass_the_check(sta
         blob, data = create_blob(size, seed)
         task = asyncio.create_task(store.receive_upload(blob.digest, blob, 0, PartReader(generate_parts(data))))
         tasks.append(task)
-        await wait_until(lambda: task.done() or store.working_copies.get_upload_offset(blob.digest) == size - 1)
+        await wait_until(lambda: task.done() or count_stored_bytes(store, blob.digest) == size - 1)
 
     for seed in range(count):
         await start_upload(seed)

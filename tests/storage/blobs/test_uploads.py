@@ -9,7 +9,14 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.upload_scheduler import PAYLOAD_CAPACITY_BYTES, Permit, Priority, UploadScheduler
-from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
+from tests.storage.blobs.store_cluster import (
+    PartReader,
+    count_stored_bytes,
+    create_blob,
+    flip_byte,
+    stream_bytes,
+    wait_until,
+)
 
 BLOB, DATA = create_blob(2 * STRIPE_SIZE + 999)
 
@@ -29,7 +36,7 @@ async def interrupt_upload(store, size):
         await store.receive_upload("upload", BLOB, 0, PartReader(stream_until_reset()))
 
 
-@pytest.mark.parametrize("size", [1, STRIPE_SIZE, STRIPE_SIZE + 54321, len(DATA)])
+@pytest.mark.parametrize("size", [1, STRIPE_SIZE, STRIPE_SIZE + 54321, len(DATA) - 1])
 async def test_upload_resumes_in_another_process(start_cluster, size):
     cluster = await start_cluster(3)
     await interrupt_upload(cluster.stores[0], size)
@@ -37,6 +44,16 @@ async def test_upload_resumes_in_another_process(start_cluster, size):
         assert await store.get_upload_offset("upload") == size
         await store.receive_upload("upload", BLOB, size, stream_bytes(DATA[size:]))
         assert bytes(store.working_copies.read_blob(BLOB)) == DATA
+    cluster.check_invariant(BLOB, DATA)
+
+
+async def test_upload_completes_although_its_connection_breaks_after_the_last_byte(start_cluster):
+    async def stream_until_reset():
+        yield DATA
+        raise ConnectionResetError
+
+    cluster = await start_cluster(3)
+    await cluster.stores[0].receive_upload("upload", BLOB, 0, PartReader(stream_until_reset()))
     cluster.check_invariant(BLOB, DATA)
 
 
@@ -64,23 +81,23 @@ async def test_damaged_start_of_upload_is_retryable(start_cluster, damage):
     cluster = await start_cluster(1)
     store = cluster.stores[0]
     await interrupt_upload(store, 100)
-    damage(next(cluster.directory.glob("0/working-v1/uploads/*/0")))
+    damage(next(cluster.directory.glob("0/working-v2/uploads/*/0-*")))
     reason = await get_reason(store.receive_upload("upload", BLOB, 100, stream_bytes(DATA[100:])))
     assert (reason, await store.get_upload_offset("upload")) == (Reason.OFFSET_MISMATCH, 0)
 
 
-@pytest.mark.parametrize("name", ["0", "2", "state"])
-async def test_damaged_working_copy_is_rebuilt_from_the_pieces(start_cluster, name):
+@pytest.mark.parametrize("start", [0, 2 * STRIPE_SIZE])
+async def test_damaged_working_copy_is_rebuilt_from_the_pieces(start_cluster, start):
     cluster = await start_cluster(3)
     store = cluster.stores[0]
     await store.receive_upload("upload", BLOB, 0, stream_bytes(DATA))
-    [path] = cluster.directory.glob(f"0/working-v1/complete/*/{name}")
+    [path] = cluster.directory.glob(f"0/working-v2/complete/*/{start}-*")
     flip_byte(path, path.stat().st_size - 1)
     assert store.working_copies.read_blob(BLOB) is None
     assert bytes(await store.get(BLOB)) == DATA
 
 
-async def test_displaced_stream_cannot_change_the_upload(start_cluster):
+async def test_concurrent_stream_with_other_bytes_cannot_change_the_blob(start_cluster):
     cluster = await start_cluster(3)
     is_displaced, split = asyncio.Event(), STRIPE_SIZE // 2
 
@@ -92,7 +109,7 @@ async def test_displaced_stream_cannot_change_the_upload(start_cluster):
     async def stream_remainder():
         yield DATA[split:-10]
         is_displaced.set()
-        assert await get_reason(stalled_upload) is Reason.OFFSET_MISMATCH
+        assert await get_reason(stalled_upload) in (Reason.OFFSET_MISMATCH, Reason.PAYLOAD_HASH_MISMATCH)
         yield DATA[-10:]
 
     stalled_upload = asyncio.create_task(
@@ -101,14 +118,18 @@ async def test_displaced_stream_cannot_change_the_upload(start_cluster):
     while await cluster.stores[0].get_upload_offset("upload") < split:
         await asyncio.sleep(0.02)
     async with cluster.create_store(0) as store:
-        await store.receive_upload("upload", BLOB, split, PartReader(stream_remainder()))
+        resumed_upload = store.receive_upload("upload", BLOB, split, PartReader(stream_remainder()))
+        assert await get_reason(resumed_upload) is Reason.OFFSET_MISMATCH
+        assert not cluster.get_holdings(BLOB)
+        offset = await store.get_upload_offset("upload")
+        await store.receive_upload("upload", BLOB, offset, stream_bytes(DATA[offset:]))
     cluster.check_invariant(BLOB, DATA)
 
 
 @pytest.mark.parametrize("pool_size", [0, 2, 3])
 async def test_working_copies_share_a_bounded_pool_of_files(start_cluster, monkeypatch, pool_size):
     monkeypatch.setattr("coframe.storage.blobs.stripe_files.MAX_POOL_BYTES", pool_size * STRIPE_SIZE)
-    monkeypatch.setattr("coframe.storage.blobs.ingest.BATCH_BUDGET_BYTES", 1_000_001)
+    monkeypatch.setattr("coframe.storage.blobs.ingest.BUFFER_BUDGET_BYTES", 1_000_001)
     cluster = await start_cluster(3)
     store = cluster.stores[0]
     for seed, size in enumerate([3 * STRIPE_SIZE, 2 * STRIPE_SIZE - 5]):
@@ -118,7 +139,7 @@ async def test_working_copies_share_a_bounded_pool_of_files(start_cluster, monke
         await store.release(blob)
         assert store.working_copies.read_blob(blob) is None
         cluster.check_invariant(blob, data)
-    assert len(list(cluster.directory.glob("0/working-v1/spare/*"))) == pool_size
+    assert len(list(cluster.directory.glob("0/working-v2/spare/*"))) == pool_size
 
 
 async def test_capacity_refuses_payloads_and_keeps_the_reserve(start_cluster):
@@ -130,14 +151,8 @@ async def test_capacity_refuses_payloads_and_keeps_the_reserve(start_cluster):
         await node_store.put_local(BlobKind.REVISION, 1, bytes(17_900_000))
     blob, data = create_blob(500_000)
     assert await get_reason(store.receive_upload("upload", blob, 0, stream_bytes(data))) is Reason.STORAGE_FULL
-    await store.receive_answer(blob, stream_bytes(data))
+    await store.receive_upload("answer", blob, 0, stream_bytes(data), may_use_reserve=True)
     cluster.check_invariant(blob, data)
-
-
-async def test_interrupted_answer_leaves_no_working_copy(start_cluster):
-    cluster = await start_cluster(3)
-    assert await get_reason(cluster.stores[0].receive_answer(BLOB, stream_bytes(DATA[:-1]))) is Reason.OFFSET_MISMATCH
-    assert not any(cluster.directory.glob("0/working-v1/uploads/*"))
 
 
 async def test_full_peer_is_left_out(start_cluster):
@@ -162,13 +177,13 @@ async def test_write_error_of_the_file_system_is_storage_full(start_cluster):
     assert reasons == [Reason.STORAGE_FULL] * 2
 
 
-@pytest.mark.parametrize("damage_offset", [None, 0, 2_000_000])
+@pytest.mark.parametrize("damage_offset", [None, 0, 1_999_999])
 async def test_prompt_upload_keeps_one_checked_file(start_cluster, damage_offset):
     cluster = await start_cluster(3)
     store, (blob, data) = cluster.stores[0], create_blob(2_000_000)
     await store.receive_upload("upload", blob, 0, stream_bytes(data, 300_000))
     cluster.check_invariant(blob, data)
-    [path] = cluster.directory.glob("0/working-v1/files/*")
+    [path] = cluster.directory.glob("0/working-v2/complete/*/*")
     if damage_offset is not None:
         flip_byte(path, damage_offset)
     assert (store.working_copies.read_blob(blob) is None) == (damage_offset is not None)
@@ -184,7 +199,7 @@ async def test_prompt_upload_with_wrong_content_stores_nothing(start_cluster, su
     body = stream_bytes(bytes(blob.size) + suffix)
     assert await get_reason(cluster.stores[0].receive_upload("upload", blob, 0, body)) is reason
     assert not cluster.get_holdings(blob)
-    assert not any(cluster.directory.glob("0/working-v1/*/*"))
+    assert not any(cluster.directory.glob("0/working-v2/*/*"))
 
 
 @pytest.mark.parametrize("size", [1_000_000, len(DATA)])
@@ -199,7 +214,7 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
         yield data[1000:]
 
     upload = asyncio.create_task(store.receive_upload("upload", blob, 0, PartReader(stream_with_stall()), permit))
-    await wait_until(lambda: store.working_copies.get_upload_offset("upload") == 1000 and not permit.is_held)
+    await wait_until(lambda: count_stored_bytes(store, "upload") == 1000 and not permit.is_held)
     others = [Permit(scheduler, Priority.NEW_PAYLOAD, size) for _ in range(PAYLOAD_CAPACITY_BYTES // permit.byte_count)]
     await asyncio.gather(*(other.acquire() for other in others))
     may_continue.set()

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
@@ -110,6 +110,21 @@ async def _read_body(body: RequestBody, buffer: memoryview, timeout_s: float) ->
         return await body.read_into(buffer, timeout_s)
 
 
+async def _outlive_connection(
+    work: Coroutine[object, None, tuple[RoundState, Slot]], body: RequestBody, body_size: int
+) -> tuple[RoundState, Slot]:
+    """A disconnect cancels the handler. ``work`` still stores the bytes that have arrived, and records a whole body."""
+    task = start_task(work)
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        body.is_disconnected = True
+        if body_size and not body.received_size:
+            task.cancel()
+        await asyncio.wait([task])  # The request counts toward the site's limits until then.
+        raise
+
+
 def _format_answer_upload_id(slot: Slot) -> str:
     """It omits the answer's hash, so that a node keeps at most one partial answer for each challenge."""
     return f"{hash_message(slot.commitment.message)}/{len(slot.answers)}"
@@ -137,12 +152,13 @@ class Admission:
         with count_node_wait():
             async with self._refuse_when_stalled():
                 state, slot, is_new = await self._slots.pin_commitment(signed)
+            # The query of the other nodes for the offset could outlast a reservation, so it comes first.
+            new_status = SubmissionStatus(hash_message(signed.message), 0, None, None, None)
+            status = new_status if is_new else await self._build_status(state, slot)
             if not slot.is_saved:
                 with self._track_upload(slot.participant):
                     await self._reserve_permit(signed.message, is_new)
-            if is_new:
-                return SubmissionStatus(hash_message(signed.message), 0, None, None, None)
-            return await self._build_status(state, slot)
+            return status
 
     async def save_payload(
         self, participant: str, round_number: int, offset: int, size: int | None, body: RequestBody
@@ -157,16 +173,20 @@ class Admission:
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
             permit = self._take_reservation(commitment)
             get_progress = partial(UploadProgress, self._view.round_age_s, asyncio.get_running_loop().time())
+
+            async def store_and_record(state: RoundState, slot: Slot) -> tuple[RoundState, Slot]:
+                with self._track_upload(participant):
+                    await self._runtime.blobs.receive_upload(
+                        hash_message(commitment), payload, offset, partial(_read_body, body), permit
+                    )
+                reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
+                # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
+                return await self._slots.mark_saved(state, slot, get_progress(payload.size))
+
             try:
                 with count_node_wait(), self._get_site(participant).refund_after_failure(None) as count:
                     body.after_read = partial(self._check_upload, commitment, count)
-                    with self._track_upload(participant):
-                        await self._runtime.blobs.receive_upload(
-                            hash_message(commitment), payload, offset, partial(_read_body, body), permit
-                        )
-                    reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
-                    # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
-                    state, slot = await self._slots.mark_saved(state, slot, get_progress(payload.size))
+                    state, slot = await _outlive_connection(store_and_record(state, slot), body, payload.size - offset)
             except _ClosedRoundError:
                 with count_node_wait():
                     progress = get_progress(offset + body.received_size)
@@ -183,11 +203,11 @@ class Admission:
         digest: str,
         require_size: Callable[[int], int],
         body: RequestBody,
-        offset: int | None = None,
+        offset: int = 0,
     ) -> SubmissionStatus:
         """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the body's size.
 
-        With an ``offset``, the body is the answer from there on, and a later request can resume it.
+        The body is the answer from ``offset`` on.
         """
         site = self._get_site(participant)
         site.answer_request_count += 1
@@ -200,7 +220,7 @@ class Admission:
                 if slot.is_pending and exchange_index == len(slot.answers):
                     config = await self._records.get_config(state.require_record().config)
                     size_limit = get_round_format(config.version).get_answer_size_limits(config)[exchange_index]
-                    size = (offset or 0) + require_size(size_limit - (offset or 0))
+                    size = offset + require_size(size_limit - offset)
                     answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
                     with site.refund_after_failure(exchange_index) as count:
 
@@ -296,11 +316,10 @@ class Admission:
 
     async def _reserve_permit(self, commitment: Commitment, is_new: bool) -> None:
         """Repeated commitments share one reservation. It expires unless the payload follows."""
-        can_move = is_new or await self._runtime.blobs.get_upload_offset(hash_message(commitment)) == 0
         priority = Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD
         site = self._get_site(commitment.participant)
         permit = site.reservation or self._create_permit(commitment.participant, priority, commitment.payload_size)
-        permit.can_move, site.reservation = can_move and not permit.is_held, permit
+        permit.can_move, site.reservation = not permit.is_held, permit
         try:
             await permit.acquire()
         except RefusalError:
@@ -329,9 +348,8 @@ class Admission:
             raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
 
     async def _receive_answer(
-        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody, offset: int | None
+        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody, offset: int
     ) -> tuple[RoundState, Slot]:
-        """Once the whole body has been read, the answer is stored and recorded even if the site disconnects."""
         answers = self._get_site(slot.participant).answers[len(slot.answers)]
         if answer not in answers and len(answers) >= MAX_DISTINCT_ANSWER_COUNT:
             message = f"{slot.participant!r} sent {len(answers)} different answers to one challenge, which is the limit"
@@ -343,21 +361,15 @@ class Admission:
             reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
             return await self._slots.append_answer(state, slot, answer)
 
-        task = start_task(store_and_record())
-        try:
-            return await asyncio.shield(task)
-        except asyncio.CancelledError:
-            if (offset or 0) + body.received_size < answer.size:
-                task.cancel()
-            await asyncio.wait([task])  # The caller holds ``answer_lock`` until then.
-            raise
+        return await _outlive_connection(store_and_record(), body, answer.size - offset)
 
-    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody, offset: int | None) -> None:
+    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody, offset: int) -> None:
         priority = Priority.LATER_ANSWER if slot.answers else Priority.FIRST_ANSWER
         permit = self._create_permit(slot.participant, priority, answer.size)
-        upload_id = None if offset is None else _format_answer_upload_id(slot)
         try:
-            await self._runtime.blobs.receive_answer(answer, partial(_read_body, body), permit, upload_id, offset or 0)
+            await self._runtime.blobs.receive_upload(
+                _format_answer_upload_id(slot), answer, offset, partial(_read_body, body), permit, may_use_reserve=True
+            )
         except RefusalError as error:
             if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
                 message = f"the body is not the one that the Authorization header signs: {error.message}"

@@ -19,7 +19,6 @@ from coframe.node.api import (
     restore_routes,
     submission_routes,
 )
-from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
@@ -154,9 +153,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
             response.headers[REQUEST_DIGEST_HEADER] = compute_request_digest(authorization)
 
     application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
-    application.on_response_prepare.extend(
-        (close_bypassed_connection, add_release_header, add_start_check_header, add_request_digest)
-    )
+    application.on_response_prepare.extend((add_release_header, add_start_check_header, add_request_digest))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )

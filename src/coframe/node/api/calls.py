@@ -1,7 +1,6 @@
 """One authenticated request, with bounded reads of its parameters and body."""
 
 import re
-import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -70,16 +69,15 @@ class Call:
     async def read_body(self, size_limit: int) -> memoryview:
         expected_hash = self.require_body_hash()
         body = missing = allocate_buffer(self.require_body_size(size_limit))
-        with RequestBody(self.request) as source:
-            while missing:
-                missing = missing[await source.read_into(missing, READ_INTERVAL_S) :]
-                self.context.view.require_contact(MAX_CONTACT_AGE_S)
-                wait_s = source.get_wait_time(time.monotonic())
-                if missing and wait_s > BODY_IDLE_TIMEOUT_S + source.received_size / MIN_BODY_BYTES_PER_S:
-                    raise InterruptedTransferError(
-                        f"{source.received_size} bytes of the request body arrived in {wait_s:.0f} s; "
-                        f"the minimum is {MIN_BODY_BYTES_PER_S} bytes a second after {BODY_IDLE_TIMEOUT_S:g} s"
-                    )
+        source = RequestBody(self.request)
+        while missing:
+            missing = missing[await source.read_into(missing, READ_INTERVAL_S) :]
+            self.context.view.require_contact(MAX_CONTACT_AGE_S)
+            if missing and source.wait_s > BODY_IDLE_TIMEOUT_S + source.received_size / MIN_BODY_BYTES_PER_S:
+                raise InterruptedTransferError(
+                    f"{source.received_size} bytes of the request body arrived in {source.wait_s:.0f} s; "
+                    f"the minimum is {MIN_BODY_BYTES_PER_S} bytes a second after {BODY_IDLE_TIMEOUT_S:g} s"
+                )
         if self.check_caller is not None:
             await self.check_caller()
         if (actual_hash := hash_bytes(body)) != expected_hash:

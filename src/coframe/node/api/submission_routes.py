@@ -44,20 +44,15 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
     context, round_number, offset = call.context, call.get_count("round_number"), call.get_count("offset", 0)
     async with context.admission.refusals.record_refusal(member.name, round_number):
-        with (
-            RequestBody(call.request) as body,
-            context.transfers.track_transfer(call.request, member.name, round_number, body),
-        ):
+        body = RequestBody(call.request)
+        with context.transfers.track_transfer(call.request, member.name, round_number, body):
             size = call.request.content_length
             return await context.admission.save_payload(member.name, round_number, offset, size, body)
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    round_number = call.get_count("round_number")
-    with (
-        RequestBody(call.request) as body,
-        call.context.transfers.track_transfer(call.request, member.name, round_number, body, is_audit=True),
-    ):
+    round_number, body = call.get_count("round_number"), RequestBody(call.request)
+    with call.context.transfers.track_transfer(call.request, member.name, round_number, body, is_audit=True):
         return await call.context.admission.record_answer(
             member.name,
             round_number,
@@ -65,7 +60,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
             call.require_body_hash(),
             call.require_body_size,
             body,
-            call.get_count("offset") if "offset" in call.request.query else None,
+            call.get_count("offset", 0),
         )
 
 

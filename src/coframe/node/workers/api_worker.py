@@ -11,6 +11,7 @@ from aiohttp import web
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.api.admission import Admission
 from coframe.node.api.application import create_application
+from coframe.node.api.bodies import READ_BUFFER_SIZE
 from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.listener import accept_in_batches
@@ -29,7 +30,6 @@ from coframe.storage.tls import wrap_server_protocol
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 75.0
-READ_BUFFER_SIZE = 32 << 10  # Reading pauses at twice this. It is what each waiting upload holds.
 
 
 async def run_api_worker(node_directory: Path, worker_index: int) -> None:

@@ -36,6 +36,7 @@ from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece,
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass, select_write_class
 from coframe.storage.blobs.stripes import get_stripe
+from coframe.storage.blobs.working_copies import WorkingCopies
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 from coframe.storage.files import create_directory, fsync_directory
 
@@ -116,6 +117,7 @@ class PieceDirectory:
         create_directory(path)
         self.create_directories()
         self.space = SpaceMonitor(path, options)
+        self.working_copies = WorkingCopies(path, self.space)
 
     def create_directories(self) -> None:
         for directory in (self.partial_directory, self.quarantine_directory):

@@ -12,7 +12,7 @@ MAX_WAIT_S = 1.0  # No caller waits longer for a scan, and none waits at all whi
 SLOW_SCAN_S = 0.1  # Of the thread's processor time.
 SLOW_SCAN_PAUSE_FACTOR = 10
 MIN_SETTLED_AGE_S = 3.0  # Above the coarsest resolution of modification times.
-GROWING_DIRECTORY_NAME = "working-v1"
+GROWING_DIRECTORY_NAME = "working-v2"
 
 
 class _Listing(NamedTuple):

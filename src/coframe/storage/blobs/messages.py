@@ -5,10 +5,11 @@ from typing import Annotated, Literal
 import msgspec
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Message
+from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.layout import Piece
+from coframe.storage.blobs.segments import Segment
 
 TransferId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 
@@ -83,6 +84,29 @@ class ReadChunk(Message, frozen=True, tag=True):
     stripe_index: Count
 
 
+class MirrorSegment(Message, frozen=True, tag=True):
+    """The body is the segment's content. It is not fsynced."""
+
+    upload_key: Digest
+    blob: BlobRef
+    segment: Segment
+
+
+class ListSegments(Message, frozen=True, tag=True):
+    upload_key: Digest
+
+
+class ReadSegment(Message, frozen=True, tag=True):
+    """The body of the reply is the segment's content."""
+
+    upload_key: Digest
+    segment: Segment
+
+
+class DiscardUpload(Message, frozen=True, tag=True):
+    upload_key: Digest
+
+
 class ProbeWrite(Message, frozen=True, tag=True):
     """Write and fsync the body, and delete it."""
 
@@ -101,6 +125,10 @@ Request = (
     | FindPieces
     | ListPieces
     | ReadChunk
+    | MirrorSegment
+    | ListSegments
+    | ReadSegment
+    | DiscardUpload
     | ProbeWrite
     | GetStatus
 )
@@ -115,3 +143,4 @@ class Reply(Message, frozen=True, omit_defaults=True):
     refusal: Refusal | None = None
     pieces: tuple[Piece, ...] = ()  # The durable pieces that the request asked about.
     status: StorageStatus | None = None
+    segments: tuple[Segment, ...] = ()

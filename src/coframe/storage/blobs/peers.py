@@ -18,7 +18,7 @@ from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.layout import get_fault_tolerance
-from coframe.storage.blobs.messages import Ping, ReadChunk, Reply, Request
+from coframe.storage.blobs.messages import Ping, ReadChunk, ReadSegment, Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
 from coframe.storage.blobs.service import EMPTY_BODY, handle_request
 
@@ -78,7 +78,7 @@ class Peer:
             raise UnavailableError(f"node {self._node_index} is unreachable")
         if self._monitor is None or self._monitor.done():
             self._monitor = asyncio.create_task(self._monitor_liveness())
-        if len(body) > MAX_CONTROL_BODY_SIZE or isinstance(request, ReadChunk):
+        if len(body) > MAX_CONTROL_BODY_SIZE or isinstance(request, ReadChunk | ReadSegment):
             channel = min(map(self._open_channel, self._bulk_indices), key=lambda channel: channel.pending_count)
         else:
             channel = self._open_channel(CONTROL_INDEX)

@@ -82,6 +82,16 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
             return Reply(pieces=tuple(directory.list_pieces(round_number)))
         case messages.ReadChunk(piece, stripe_index):
             return directory.read_chunk(piece, stripe_index)
+        case messages.MirrorSegment(upload_key, blob, segment):
+            if not segment.has_content(body):
+                raise RefusalError(Reason.UNAVAILABLE, f"the segment does not match its checksum {segment.checksum}")
+            directory.working_copies.store_mirrored_range(upload_key, blob, segment.start, body)
+        case messages.ListSegments(upload_key):
+            return Reply(segments=tuple(directory.working_copies.list_segments(upload_key, includes_mirror=True)))
+        case messages.ReadSegment(upload_key, segment):
+            return directory.working_copies.read_segment(upload_key, segment)
+        case messages.DiscardUpload(upload_key):
+            directory.working_copies.discard_upload(upload_key, includes_mirror=True)
         case messages.ProbeWrite():
             directory.probe_write(body)
         case messages.GetStatus():

@@ -10,24 +10,24 @@ from typing import Self
 
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
-from coframe.protocol.encoding import Bytes
+from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.archive import open_archive
 from coframe.storage.blobs.archive_reader import ArchiveReader
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
-from coframe.storage.blobs.ingest import BodyReader, UploadReceiver
+from coframe.storage.blobs.ingest import BodyReader, UploadReceiver, UploadStream
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece, get_fault_tolerance
 from coframe.storage.blobs.messages import GetStatus, Reply
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.replication import Replication, Replicator
+from coframe.storage.blobs.segment_exchange import SegmentExchange
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.unreadable_blobs import UnreadableBlobs
-from coframe.storage.blobs.upload_scheduler import Permit
-from coframe.storage.blobs.working_copies import WorkingCopies
+from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 
 CAPACITY_TIMEOUT_S = 2.0
 FETCH_RETRY_DELAY_S = 1.0
@@ -58,14 +58,16 @@ class BlobStore:
     def __init__(self, directory: Path, network: PeerNetwork, options: StorageOptions) -> None:
         self.options = options
         self.directory = PieceDirectory(directory, network.node_index, options)
-        self.working_copies = WorkingCopies(directory, self.directory.space, network.token)
+        self.working_copies = self.directory.working_copies
+        self.working_copies.create_directories()
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
         self.unreadable_blobs = UnreadableBlobs(directory)
         self.archive_reader = ArchiveReader(self.archive) if self.archive else None
         self._network = network
         self._replicator = Replicator(self.peers)
-        self._receiver = UploadReceiver(self._replicator, self.working_copies)
+        self._exchange = SegmentExchange(self.peers, self.working_copies)
+        self._receiver = UploadReceiver(self._replicator, self._exchange)
         self._path_tasks: dict[tuple[BlobRef, bool], asyncio.Task[bool]] = {}
         self._registration = ExitStack()
 
@@ -77,6 +79,7 @@ class BlobStore:
         if self.archive_reader is not None:
             await self.archive_reader.close()
         await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
+        await self._exchange.close()
         await self._replicator.close()
         await self.peers.close()
         self._registration.close()
@@ -136,28 +139,27 @@ class BlobStore:
         return (await self._fetch_blob(blob))[0] if data is None else data
 
     async def get_upload_offset(self, upload_id: str) -> int:
-        return await run_compute_task(self.working_copies.get_upload_offset, upload_id)
+        """Return the offset at which the upload can resume, on any node."""
+        return await self._exchange.get_offset(hash_bytes(upload_id.encode()))
 
     async def receive_upload(
-        self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader, permit: Permit | None = None
+        self,
+        upload_id: str,
+        blob: BlobRef,
+        offset: int,
+        read_body: BodyReader,
+        permit: Permit | None = None,
+        *,
+        may_use_reserve: bool = False,
     ) -> None:
         """Receive ``blob`` from ``offset``, and return once it survives the loss of any minority of the nodes.
 
-        ``offset`` may be at most ``get_upload_offset``. After an error of ``read_body``, the upload can resume.
+        After an error of ``read_body``, the bytes before it are kept.
         The caller releases ``permit``. Without one, the upload waits for no other.
         """
-        await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, read_body, permit, False)
-
-    async def receive_answer(
-        self,
-        blob: BlobRef,
-        read_body: BodyReader,
-        permit: Permit | None = None,
-        upload_id: str | None = None,
-        offset: int = 0,
-    ) -> None:
-        """Like ``receive_upload``, but it may use the reserved space. Without an ``upload_id``, it cannot resume."""
-        await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, read_body, permit, True)
+        permit = permit or Permit(UploadScheduler(), Priority.NEW_PAYLOAD, blob.size)
+        upload_key, piece = hash_bytes(upload_id.encode()), self._choose_piece(blob)
+        await UploadStream(self._receiver, upload_key, piece, offset, read_body, permit, may_use_reserve).run()
 
     async def release(self, blob: BlobRef) -> None:
         """Drop this node's working copy of a payload or an answer, if it has one."""

@@ -1,8 +1,8 @@
-"""The files that hold the stripes of working copies. ``journal/data-path.md`` has the measurements.
+"""The files that hold the segments of working copies. ``journal/data-path.md`` has the measurements.
 
 A bounded pool of files stays in the page cache and is overwritten again and again, which is many times cheaper than
 allocating pages. A file belongs to the pool if it has a second link, in ``pool/``; it is free while its other link is
-in ``spare/``. Every other large stripe uses direct I/O, so dirty pages do not grow with the number of uploads.
+in ``spare/``. Every other large segment uses direct I/O, so dirty pages do not grow with the number of uploads.
 """
 
 import fcntl
@@ -11,7 +11,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.storage.blobs.file_io import list_names, open_locked_file, read_range, write_parts, write_range
+from coframe.storage.blobs.file_io import list_names, open_locked_file, read_range, write_parts
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 
@@ -42,13 +42,10 @@ class StripeFiles:
             with suppress(OSError):  # Without hard links there is no pool.
                 os.link(path, self._pool_directory / secrets.token_hex(8))
 
-    def write_file(self, path: Path, offset: int, data: memoryview, stripe_size: int) -> None:
-        write_range(path, offset, data, is_direct=_is_direct(path, stripe_size))
-
-    def write_whole_file(self, path: Path, data: memoryview, trailer: bytes) -> None:
+    def write_file(self, path: Path, data: memoryview) -> None:
         """The lock keeps ``remove_file`` from passing the file to another upload during the write."""
         with open_locked_file(path, os.O_WRONLY, fcntl.LOCK_SH) as descriptor:
-            write_parts(descriptor, data, trailer, is_direct=_is_direct(path, len(data)))
+            write_parts(descriptor, data, b"", is_direct=_is_direct(path, len(data)))
 
     def read_file(self, path: Path, output: memoryview) -> None:
         read_range(path, 0, output, is_direct=_is_direct(path, len(output)))
@@ -86,5 +83,5 @@ class StripeFiles:
         return False
 
 
-def _is_direct(path: Path, stripe_size: int) -> bool:
-    return stripe_size >= MIN_POOLED_SIZE and path.stat().st_nlink == 1
+def _is_direct(path: Path, size: int) -> bool:
+    return size >= MIN_POOLED_SIZE and path.stat().st_nlink == 1
