@@ -15,6 +15,11 @@ from coframe.protocol.members import Role
 SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits only the delay of the command.
 
 
+def create_witness(client: PoolClient, directory: Path) -> Witness:
+    """An administrator's acknowledgment makes no entry final, so one with read-only credentials needs no file."""
+    return Witness(client, LogFile(directory) if os.access(directory, os.W_OK) else None)
+
+
 @asynccontextmanager
 async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]:
     """Act as a witness during a command, if ``client`` is an administrator's. That answers a recovery.
@@ -25,10 +30,9 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]
 
     async def run_witness() -> None:
         try:
-            file = LogFile(directory)
-            if not file.path.exists() and (await client.get_member()).role != Role.ADMINISTRATOR:
+            if not LogFile(directory).path.exists() and (await client.get_member()).role != Role.ADMINISTRATOR:
                 return
-            async with Witness(client, file if os.access(directory, os.W_OK) else None) as witness:
+            async with create_witness(client, directory) as witness:
                 with suppress(CoframeError):
                     await witness.synchronize_log()
                 is_synchronized.set()

@@ -71,8 +71,8 @@ class Simulation:
         self._cache = PoolCache()
         self._held_out_episodes: Episodes | None = None
 
-    async def start_sites(self) -> None:
-        first_round = await enroll_workload(self.client, self.workload)
+    async def start_sites(self, run_stack: contextlib.AsyncExitStack) -> None:
+        first_round = await enroll_workload(self.client, self.workload, run_stack)
         unix_time_s = time.time() - self.barrier.get_time()
         pool_id = self.client.credentials.identity.pool_id
         self._recorder.record_event(

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 import structlog
 
+from coframe.admin.administrator_log import create_witness
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
@@ -117,7 +118,8 @@ async def open_simulation(
             else:
                 await pool.cluster.wait_until_ready(timeout_s=START_TIMEOUT_S)
                 report_progress(StageProgress("nodes", len(pool.nodes), len(pool.nodes)))
-            await simulation.start_sites()
+            await stack.enter_async_context(create_witness(simulation.client, credentials_directory))
+            await simulation.start_sites(stack)
             if workload.fault or pool is None:
                 stack.callback(tasks.create_task(simulation.poll_heads()).cancel)
             yield simulation
