@@ -11,6 +11,7 @@ from coframe.node.runtime import open_runtime
 from coframe.node.settings import NodeOptions
 from coframe.storage.blobs import StorageOptions
 from coframe.storage.blobs.space import measure_directory_size
+from coframe.storage.metadata.sqlite import create_database
 from tests.node.cluster.test_pool_init import build_untrained_definition
 from tests.storage.blobs.store_cluster import wait_until
 
@@ -27,6 +28,7 @@ async def test_health_reports_the_fullest_volume(tmp_path, monkeypatch, other_to
         total, free = (2000, 1000) if path == directory.blobs_directory else (other_total, other_free)
         return SimpleNamespace(total=total, free=free)
 
+    create_database(directory.database_path)
     async with open_runtime(directory.path) as runtime:
         monkeypatch.setattr(shutil, "disk_usage", measure_volume)
         health = measure_health(runtime, Heartbeat(True, False, True), False)
@@ -37,6 +39,7 @@ async def test_health_reports_capacity_bytes_as_the_size_of_the_blob_volume(tmp_
     options = NodeOptions(storage=StorageOptions(capacity_bytes=50_000_000))
     create_pool(tmp_path / "pool", build_untrained_definition(), 1, options=options)
     directory = NodeDirectory(tmp_path / "pool/node-0")
+    create_database(directory.database_path)
     async with open_runtime(directory.path) as runtime:
         expected_free_bytes = 50_000_000 - measure_directory_size(directory.blobs_directory)
         await wait_until(lambda: runtime.blobs.directory.space.measure_free_bytes() == expected_free_bytes)

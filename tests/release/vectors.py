@@ -166,7 +166,7 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("messages", "settings"): PoolSettings(CONFIG),
     ("node-directory", "pool.json"): PoolRecord(IDENTITY, GENESIS, ADMINISTRATOR, None),
     ("node-directory", "keys/secrets.json"): NodeSecrets(SEED.hex(), "22" * 32),
-    ("node-directory", "initial-records.json"): InitialRecords({"read_only": "restoring"}, "read_only"),
+    ("node-directory", "initial-records.json"): InitialRecords({"read_only": "restoring"}),
     ("node-directory", "GET /status"): MemberStatus("waiting", "5f", log_position=LogPosition(3, 41)),
     ("backup", "POST /v1/restore/report"): HeadReport(ZERO_DIGEST, None, None, None),
     ("backup", "restore/state"): RestoreState("44" * 32, 0, GENESIS, GENESIS),

@@ -79,9 +79,6 @@ def _write_node(
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     settings = replace(options, node_index=node_index, nodes=node_set.nodes if keeps_address else node_set.target)
     record, secrets = first_node.load_pool_record(), first_node.load_secrets()
-    if first_node.restored_marker_path.exists():  # A volume from before the restore could be attached to this node too.
-        create_directory(output.path, PRIVATE_DIRECTORY_MODE)
-        write_file_atomically(output.restored_marker_path, b"")
     write_node_directory(output, settings, record, secrets, load_authorities(pool_directory), node_set)
     # During a rotation, the nodes trust two authorities.
     write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
@@ -139,7 +136,7 @@ def update_node_sets(pool_directory: Path, node_set: NodeSet) -> None:
 def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
     """The directory of a node that this pool has removed may be used again, as may that of an interrupted command."""
     record_path = directory.pool_record_path
-    partial_paths = {directory.keys_directory, directory.restored_marker_path, *directory.path.glob(".*.tmp")}
+    partial_paths = {directory.keys_directory, *directory.path.glob(".*.tmp")}
     if directory.path.is_dir() and partial_paths.issuperset(directory.path.rglob("*")):
         return
     if not record_path.is_file() or directory.load_pool_record().identity.pool_id != pool:

@@ -13,7 +13,7 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.client.credentials import Credentials, save_credentials
 from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
-from coframe.node.ownership import claim_data_directory
+from coframe.node.ownership import build_owner, write_owner
 from coframe.node.settings import (
     SETTINGS_FILE_NAME,
     NodeOptions,
@@ -23,6 +23,7 @@ from coframe.node.settings import (
     save_node_set,
     save_settings,
 )
+from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
@@ -32,7 +33,6 @@ from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
-from coframe.storage.metadata.sqlite import create_database
 
 ADMINISTRATOR_NAME = "admin"
 ADMIN_DIRECTORY_NAME = "admin"
@@ -112,7 +112,7 @@ def write_node_directory(
 ) -> None:
     """Write everything that a node keeps outside its data directory."""
     create_directory(directory.keys_directory, PRIVATE_DIRECTORY_MODE)
-    write_file_atomically(directory.pool_record_path, encode_message(record), PRIVATE_FILE_MODE)
+    directory.save_pool_record(msgspec.structs.replace(record, requires_owners=True))
     write_file_atomically(directory.secrets_path, encode_message(node_secrets), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_ca_path, authorities.node.encode_certificate(), PRIVATE_FILE_MODE)
     issue_node_certificates(directory, settings, authorities)
@@ -121,12 +121,10 @@ def write_node_directory(
     save_settings(directory.path, settings)  # Last, because a node can start once this file exists.
 
 
-def initialize_data_directory(directory: NodeDirectory, node_count: int) -> None:
-    """Prepare a node that takes part in the first start of a pool's metadata store."""
+def claim_blob_directory(directory: NodeDirectory, node_index: int) -> None:
+    """The node claims its other volumes itself, so a copy of this directory never relabels another pool's metadata."""
     create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)
-    if node_count == 1:
-        create_database(directory.database_path)
-    write_file_atomically(directory.first_start_path, b"", PRIVATE_FILE_MODE)
+    write_owner(directory.blobs_directory, build_owner(directory, node_index))
 
 
 def record_signed_backups(credentials_directory: Path) -> None:
@@ -212,8 +210,8 @@ def create_pool(
     for settings in all_settings:
         node_directory = NodeDirectory(get_node_directory(directory, settings.node_index))
         write_node_directory(node_directory, settings, record, node_secrets, authorities)
-        claim_data_directory(node_directory, settings.node_index)
-        initialize_data_directory(node_directory, node_count)
+        claim_blob_directory(node_directory, settings.node_index)
+        write_initial_records(node_directory, InitialRecords({}))
         for blob, data in blobs.items():
             store_local_blob(node_directory.blobs_directory, blob, data)
     credentials = Credentials(identity, ADMINISTRATOR_NAME, administrator_key)

@@ -16,8 +16,8 @@ from coframe.admin.pool_directory import (
     INCOMPLETE_MARKER_NAME,
     SIGNED_BACKUPS_FILE_NAME,
     check_empty_directory,
+    claim_blob_directory,
     create_node_authority,
-    initialize_data_directory,
     load_authorities,
     read_target_settings,
     record_signed_backups,
@@ -26,10 +26,9 @@ from coframe.admin.pool_directory import (
 from coframe.admin.restored_blobs import BlobPlacement
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.ownership import claim_data_directory
-from coframe.node.settings import SETTINGS_FILE_NAME
+from coframe.node.settings import SETTINGS_FILE_NAME, save_node_set_hashes
 from coframe.node.state import ledger
-from coframe.node.state.initial_records import InitialRecords
+from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
@@ -48,7 +47,6 @@ from coframe.storage.files import (
     PRIVATE_FILE_MODE,
     create_directory,
     fsync_directory,
-    write_file_atomically,
     write_files,
 )
 
@@ -124,7 +122,7 @@ def build_initial_records(
         records[EXPIRED_ROUND_KEY] = str(expired_round)
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
-    return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON}, final_key=ledger.STATE_KEY)
+    return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON})
 
 
 def _list_incomplete_output(output_directory: Path, pool_directory: Path, pool: str) -> list[Path]:
@@ -137,7 +135,7 @@ def _list_incomplete_output(output_directory: Path, pool_directory: Path, pool: 
         not marker_path.exists()
         or marker_path.read_text() not in ((pool,) if paths else (pool, ""))
         or output_directory.samefile(pool_directory)
-        or any((node.path / SETTINGS_FILE_NAME).exists() and not node.is_first_start for node in nodes)
+        or any((node.path / SETTINGS_FILE_NAME).exists() and not node.initial_records_path.exists() for node in nodes)
     ):
         check_empty_directory(output_directory)
     return paths
@@ -192,7 +190,7 @@ def restore_pool(
     )
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
-    initial_records = encode_message(build_initial_records(backup, members, administrator, expired_round))
+    initial_records = build_initial_records(backup, members, administrator, expired_round)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
@@ -200,8 +198,8 @@ def restore_pool(
     _start_output(output_directory, incomplete_paths, pool)
     directories = [NodeDirectory(get_node_directory(output_directory, item.node_index)) for item in all_settings]
     for directory in directories:
-        initialize_data_directory(directory, len(directories))
-        write_file_atomically(directory.initial_records_path, initial_records, PRIVATE_FILE_MODE)
+        write_initial_records(directory, initial_records)
+        save_node_set_hashes(directory.path)  # A surviving machine's nodes.json then fails its check.
     placement.copy_blobs([directory.blobs_directory for directory in directories], on_progress)
     # Last, so that no node of an interrupted restore can start.
     authorities.save(output_directory)
@@ -213,7 +211,7 @@ def restore_pool(
         save_checkpoint(output_directory / ADMIN_DIRECTORY_NAME, encrypted)
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
-        claim_data_directory(directory, settings.node_index)
+        claim_blob_directory(directory, settings.node_index)
     (output_directory / INCOMPLETE_MARKER_NAME).unlink()
     fsync_directory(output_directory)
     return placement

@@ -11,11 +11,13 @@ from pathlib import Path
 from typing import Literal
 from weakref import WeakKeyDictionary
 
-from coframe.protocol.encoding import Count, Digest, Message, hash_bytes
+from msgspec import UNSET, UnsetType
+
+from coframe.protocol.encoding import Count, Digest, Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
-from coframe.storage.files import fsync_directory, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 _LOADED_KEY_PAIRS: WeakKeyDictionary[ssl.SSLContext, tuple[Path, bytes]] = WeakKeyDictionary()
 
@@ -28,6 +30,7 @@ class PoolRecord(Message, frozen=True):
     administrator: Member
     initial_last_round: Count | None
     version: Literal[1] = 1
+    requires_owners: bool | UnsetType = UNSET  # Each volume with data must have an owner file.
 
 
 class NodeSecrets(Message, frozen=True):
@@ -52,57 +55,9 @@ class NodeDirectory:
         return self.path / "pool.json"
 
     @property
-    def first_start_path(self) -> Path:
-        """Exists until this node has first served the pool."""
-        return self.path / "first-start"
-
-    @property
-    def is_first_start(self) -> bool:
-        return self.first_start_path.exists()
-
-    @property
-    def served_marker_path(self) -> Path:
-        """Unlike ``first_start_path``, it is on the data's volume, and no copy of the node directory changes it."""
-        return self.data_directory / "served"
-
-    def _encode_served_marker(self) -> bytes:
-        return hash_bytes(self.load_secrets().peer_token.encode()).encode()
-
-    def _list_served_marker_paths(self) -> list[Path]:
-        """``etcd_directory`` may be a separate volume, which outlives a reinstalled ``data_directory``."""
-        etcd_paths = [self.etcd_directory / self.served_marker_path.name] if self.etcd_state_directory.exists() else []
-        return [self.served_marker_path, *etcd_paths]
-
-    def _has_served_marker(self, path: Path) -> bool:
-        with suppress(OSError):
-            return path.read_bytes() == self._encode_served_marker()
-        return False
-
-    def has_served_data(self) -> bool:
-        """Return whether a node has served from this data since `pool init` or the last `pool restore`."""
-        return any(map(self._has_served_marker, self._list_served_marker_paths()))
-
-    def record_service(self) -> None:
-        """End the first start. The metadata store must have the initial records."""
-        for path in self._list_served_marker_paths():
-            if not self._has_served_marker(path):
-                with suppress(OSError):  # On a full disk the node still serves.
-                    write_file_atomically(path, self._encode_served_marker())
-        # In this order: a first start may be repeated with an empty store, and then needs the records again.
-        for path in (self.first_start_path, self.initial_records_path):
-            if path.exists():
-                path.unlink()
-                fsync_directory(self.path)
-
-    @property
     def initial_records_path(self) -> Path:
-        """Exists from a restore until the metadata store has these records."""
-        return self.path / "initial-records.json"
-
-    @property
-    def restored_marker_path(self) -> Path:
-        """Exists on a node that a restore has written. Every data directory of such a node has an owner."""
-        return self.path / "restored"
+        """Exists from a founding or a restore until a metadata store has these records."""
+        return self.data_directory / "initial-records.json"
 
     @property
     def keys_directory(self) -> Path:
@@ -160,6 +115,9 @@ class NodeDirectory:
 
     def load_pool_record(self) -> PoolRecord:
         return read_message_file(self.pool_record_path, PoolRecord)
+
+    def save_pool_record(self, record: PoolRecord) -> None:
+        write_file_atomically(self.pool_record_path, encode_message(record), PRIVATE_FILE_MODE)
 
     def load_secrets(self) -> NodeSecrets:
         return read_message_file(self.secrets_path, NodeSecrets)

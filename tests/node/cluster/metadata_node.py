@@ -11,6 +11,7 @@ from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import EtcdProcess
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
+from coframe.node.startup import prepare_node_directory
 from coframe.node.workers.supervisor import supervise_node
 from coframe.node.workers.worker import configure_process, run_until_signal
 
@@ -24,6 +25,7 @@ async def resume_local_log(member: EtcdMember, stack: AsyncExitStack) -> EtcdPro
 
 if __name__ == "__main__":
     directory = NodeDirectory(Path(sys.argv[1]))
+    prepare_node_directory(directory, load_settings(directory.path).node_index)
     settings = load_settings(directory.path)
     configure_process(settings.log_level)
     if "--without-guard" in sys.argv:

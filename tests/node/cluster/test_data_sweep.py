@@ -49,23 +49,22 @@ PIECE_PATTERNS = tuple(
 )
 COMMON_PATTERNS = (
     *PIECE_PATTERNS,
-    "owner.json",
-    "served",
-    "blobs/owner.json",
+    "owner*.json",
+    "blobs/owner*.json",
     "blobs/status.json",
     "blobs/recoding.json",
     "blobs/partial/*",
     "blobs/quarantine/*",
     "blobs/working-v2/complete/*/*",
     "blobs/working-v2/[!c]*/*",
-    "etcd/owner.json",
+    "etcd/owner*.json",
     "metrics/*",
     "round-index-v2.sqlite*",
 )
 SNAPSHOT_PATTERNS = ("state/member/snap/*.snap", "previous/member/snap/*.snap")
 FILE_PATTERNS = {
     1: (*COMMON_PATTERNS, *(f"metadata.sqlite{suffix}" for suffix in ("", "-wal", "-shm", "-revision"))),
-    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS, "served"))),
+    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS))),
 }
 # Files that exist only briefly, or after a crash. A case first creates them as copies: {target: source}.
 LEFTOVER_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")

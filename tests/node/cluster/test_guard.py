@@ -59,8 +59,8 @@ def test_the_override_needs_a_majority_and_every_waiting_node():
 
 
 def test_a_fresh_copy_of_a_node_never_founds_a_second_cluster():
-    fresh = [build_waiting_status(index, None, is_first_start=True) for index in range(3)]
-    assert list_actions(fresh) == [Action.FOUND, Action.WAIT, Action.WAIT]
+    fresh = [build_waiting_status(index, None) for index in range(3)]
+    assert list_actions(fresh) == [Action.WAIT] * 3
     assert list_actions([*fresh[:2], build_waiting_status(2)]) == [Action.WAIT] * 3
     assert list_actions([*fresh[:2], None]) == [Action.WAIT] * 2
     founder = MemberStatus("joining", "run-2", founder_run_ids=("run-0", "earlier run", "run-2"))

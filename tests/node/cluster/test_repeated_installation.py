@@ -1,116 +1,118 @@
-"""The administrator's copy of a node directory keeps the files of the first start, and can be installed again."""
+"""The administrator's copy of a node directory can be installed again, also one that an earlier release wrote."""
 
 import shutil
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.admin.node_changes import update_node_sets
-from coframe.admin.pool_directory import create_pool, list_node_directories
-from coframe.node import start_checks
-from coframe.node.etcd.guard import Action, MemberStatus, choose_action
+from coframe.admin.pool_directory import create_pool
+from coframe.node import startup
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import read_node_set
-from coframe.node.state.initial_records import InitialRecords
+from coframe.node.ownership import build_owner
+from coframe.node.settings import NODE_SET_FILE_NAME, read_node_set, save_node_set
+from coframe.node.startup import prepare_node_directory
+from coframe.node.state.initial_records import InitialRecords, read_initial_records, write_initial_records
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
-from tests.node.cluster.test_guard import ADDRESSES, build_waiting_status, list_actions
+from coframe.storage.metadata.sqlite import create_database
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log
+from tests.node.cluster.test_foreign_disks import check_start_refusal, delete_owner_files
+from tests.node.cluster.test_guard import ADDRESSES
+
+RESTORED_RECORDS = InitialRecords({"saved": "old"}, "saved")
+
+
+def convert_to_earlier_release(directory: NodeDirectory, is_restored: bool = True) -> NodeDirectory:
+    """Add the files of an earlier release's `pool init` or `pool restore`, and remove those that it never wrote."""
+    delete_owner_files(directory.path)
+    directory.initial_records_path.unlink(missing_ok=True)
+    directory.save_pool_record(replace(directory.load_pool_record(), requires_owners=UNSET))
+    (directory.path / "first-start").touch()
+    if is_restored:
+        (directory.path / "initial-records.json").write_bytes(encode_message(RESTORED_RECORDS))
+    if len(read_node_set(directory.path).nodes) == 1:
+        create_database(directory.database_path)
+    return directory
 
 
 @pytest.fixture
 def directory(pool_path) -> NodeDirectory:
-    create_pool(pool_path, build_untrained_definition(), 3)
-    return NodeDirectory(pool_path / "node-0")
+    create_pool(pool_path, build_untrained_definition(), 1)
+    return convert_to_earlier_release(NodeDirectory(pool_path / "node-0"))
+
+
+async def run_cluster_once(cluster: MetadataCluster) -> bytes:
+    """Return the record ``saved``, which is created unless the pool has it."""
+    cluster.get_log_path(0).unlink(missing_ok=True)
+    cluster.start()
+    try:
+        await wait_for_log(cluster, 0, "node_serving")
+        return await cluster.create_record(0, "saved", b"current")
+    finally:
+        await cluster.stop()
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
-async def test_reinstalled_files_of_the_first_start_erase_no_record(pool_path, node_count):
-    async with MetadataCluster(pool_path, node_count) as cluster:
-        await cluster.create_record(0, "saved", b"current")
-        await cluster.stop()
-        for directory in map(cluster.get_node_directory, range(node_count)):
-            directory.first_start_path.touch()
-            directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
-            start_checks.prepare_stored_state(directory)  # As `coframe node` does.
-        cluster.start()
-        await cluster.wait_until_ready()
-        assert await cluster.read_record(0, "saved") == b"current"
+@pytest.mark.parametrize("release", ["current", "0.4.0", "0.3.0"])
+async def test_a_restore_that_is_installed_again_erases_no_record(pool_path, node_count, release):
+    await run_cluster_once(cluster := MetadataCluster(pool_path, node_count))
+    for index, directory in enumerate(map(cluster.get_node_directory, range(node_count))):
+        if release == "current":
+            write_initial_records(directory, RESTORED_RECORDS)
+            continue
+        convert_to_earlier_release(directory)
+        if release == "0.4.0":
+            (directory.data_directory / "served").write_text(build_owner(directory, index).token_hash)
+        else:  # Nothing shows whether the metadata is from before that restore.
+            check_start_refusal(directory, "If the pool has run since that restore, delete initial-records.json", index)
+            (directory.path / "initial-records.json").unlink()
+    assert await run_cluster_once(cluster) == b"current"
+    assert not list(pool_path.rglob("initial-records.json"))
 
 
-def test_data_that_served_before_a_restore_does_not_end_the_first_start(directory, pool_path):
-    directory.record_service()
-    directory.first_start_path.touch()
-    create_pool(other_path := pool_path.with_name("other"), build_untrained_definition(), 3)
-    shutil.copy(NodeDirectory(other_path / "node-0").secrets_path, directory.secrets_path)  # A new peer token.
-    start_checks.prepare_stored_state(directory)
-    assert directory.is_first_start
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_a_restore_of_an_earlier_release_that_never_ran_starts_with_its_records(pool_path, node_count):
+    cluster = MetadataCluster(pool_path, node_count)
+    for directory in map(cluster.get_node_directory, range(node_count)):
+        convert_to_earlier_release(directory)
+    assert await run_cluster_once(cluster) == b"old"
 
 
-@pytest.mark.parametrize("report_round", [0, 4])
-def test_a_report_shows_that_an_earlier_release_has_served(directory, monkeypatch, report_round):
-    monkeypatch.setattr(start_checks, "find_newest_report_round", lambda _: report_round)
-    start_checks.prepare_stored_state(directory)
-    assert directory.is_first_start == (report_round == 0)
+@pytest.mark.parametrize("step", ["write_owner", "delete_database", "write_file_atomically", "fsync_directory"])
+def test_an_interrupted_migration_is_repeated(directory, monkeypatch, step):
+    def run_and_interrupt(*arguments):
+        function(*arguments)
+        raise InterruptedError
+
+    function = getattr(startup, step)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(startup, step, run_and_interrupt)
+        prepare_node_directory(directory, 0)
+    prepare_node_directory(directory, 0)
+    assert read_initial_records(directory) == {"saved": b"old"} and not directory.database_path.exists()
+    assert not (directory.path / "first-start").exists() and directory.load_pool_record().requires_owners
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the data looks like that from before the restore")
-async def test_a_reinstalled_restore_keeps_the_log_that_only_an_earlier_release_has_served(pool_path):
-    async with MetadataCluster(pool_path, 3) as cluster:
-        await cluster.create_record(0, "saved", b"current")
-    directory = cluster.get_node_directory(0)
-    for path in list(directory.data_directory.rglob(directory.served_marker_path.name)):  # 0.3.0 writes none.
-        path.unlink()
-    directory.first_start_path.touch()
-    directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
-    start_checks.prepare_stored_state(directory)
-    assert not directory.is_first_start
+def test_a_node_that_an_earlier_release_restored_refuses_a_disk_without_an_owner(directory):
+    directory.database_path.write_bytes(b"from before the restore")
+    check_start_refusal(directory, "install the restored node in an empty directory")
+    (directory.path / "initial-records.json").rename(directory.path / "restored")  # As after a start with 0.4.0.
+    check_start_refusal(directory, "no intact owner.json")
 
 
-def test_a_replacement_before_the_first_start_is_named(directory):
-    statuses = [MemberStatus("waiting", str(index), index < 2, last_epoch=0) for index in range(3)]
-    action, reason = choose_action(0, read_node_set(directory.path), statuses)
-    assert action is Action.WAIT and "nodes [2] need the directories that it wrote" in reason
+@pytest.mark.parametrize(("node_count", "target_count"), [(1, 3), (3, 1), (1, 1)])  # The last is a cancelled request.
+def test_a_restore_of_an_earlier_release_keeps_only_a_node_set_that_it_has_hashed(directory, node_count, target_count):
+    addresses = (*read_node_set(directory.path).nodes, *ADDRESSES[1:3])
+    node_set = NodeSet(5, addresses[:node_count], node_count, addresses[:target_count], 0)
+    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
+    check_start_refusal(directory, "also metadata or a nodes.json")
+    save_node_set(directory.path, node_set)
+    prepare_node_directory(directory, 0)
+    assert read_node_set(directory.path) == node_set
 
 
-@pytest.mark.parametrize("target_count", [3, 5, 7])
-def test_directories_with_a_requested_node_change_found_no_empty_cluster(target_count):
-    node_set = NodeSet.build_initial(ADDRESSES[:3]).request_target(ADDRESSES[:target_count])
-    statuses = [build_waiting_status(index, None, is_first_start=True, node_set=node_set) for index in range(3)]
-    assert list_actions(statuses, node_set) == [Action.WAIT] * 3
-    assert "has not run since" not in choose_action(0, node_set, statuses).reason
-
-
-def test_a_separate_etcd_volume_ends_the_first_start_of_a_reinstalled_restore(directory, pool_path):
-    directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
-    reinstalled = NodeDirectory(shutil.copytree(directory.path, pool_path / "reinstalled"))
-    directory.etcd_state_directory.mkdir(parents=True)
-    directory.record_service()
-    shutil.copytree(directory.etcd_directory, reinstalled.etcd_directory, dirs_exist_ok=True)
-    start_checks.prepare_stored_state(reinstalled)
-    assert not reinstalled.is_first_start and not reinstalled.initial_records_path.exists()
-
-
-@pytest.mark.parametrize(
-    "is_copy_current",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals that of a new pool"),
-        ),
-    ],
-)
-def test_a_minority_from_a_copy_of_the_pool_directory_founds_no_second_pool(directory, pool_path, is_copy_current):
-    old_copy_path = shutil.copytree(pool_path, pool_path.with_name("copy"))
-    initial = read_node_set(directory.path)
-    update_node_sets(pool_path, replace(initial, generation=1, target=(*initial.nodes, *ADDRESSES[3:7])))
-    nodes = list_node_directories(pool_path if is_copy_current else old_copy_path)
-    for node in nodes:
-        start_checks.prepare_stored_state(node)
-    node_set = read_node_set(nodes[0].path)
-    statuses = [
-        build_waiting_status(index, None, is_first_start=node.is_first_start, node_set=node_set)
-        for index, node in enumerate(nodes)
-    ]
-    assert list_actions(statuses, node_set) == [Action.WAIT] * 3
+async def test_a_replacement_takes_part_in_the_first_start(pool_path):
+    cluster = MetadataCluster(pool_path, 3)
+    shutil.rmtree(cluster.get_data_directory(2))
+    assert await run_cluster_once(cluster) == b"current"

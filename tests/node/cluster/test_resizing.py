@@ -99,7 +99,9 @@ def test_the_files_match_their_vectors(name, message):
 
 async def test_a_worker_of_the_old_nodes_cannot_write(pool_path):
     path = pool_path / "node-0"
-    async with TrainingPool(pool_path, 1, 1), open_runtime(path) as worker, open_metadata(NodeDirectory(path)) as store:
+    async with TrainingPool(pool_path, 1, 1), LocalCluster(pool_path):
+        pass
+    async with open_runtime(path) as worker, open_metadata(NodeDirectory(path)) as store:
         initial = read_node_set(path)
         requested = initial.request_target((*initial.nodes, *ADDRESSES[1:3]))
         assert await swap_node_set(store, initial, requested)

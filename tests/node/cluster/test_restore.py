@@ -480,15 +480,15 @@ async def test_interrupted_restore_can_be_repeated(pool_path, monkeypatch):
         async with LocalCluster(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup")
         with monkeypatch.context() as patch, pytest.raises(InterruptedError):
-            patch.setattr(restored_pool, "claim_data_directory", Mock(side_effect=InterruptedError))
+            patch.setattr(restored_pool, "claim_blob_directory", Mock(side_effect=InterruptedError))
             restore_cluster(pool)
         node = NodeDirectory(pool_path.parent / "restored" / "node-0")
         with lock_node_directory(node), pytest.raises(NodeRunningError):
             restore_cluster(pool)
-        node.first_start_path.unlink()  # As if the node had served.
+        node.initial_records_path.unlink()  # As if the node had served.
         with pytest.raises(CoframeError, match="is not empty"):
             restore_cluster(pool)
-        node.first_start_path.touch()
+        node.initial_records_path.touch()
         cluster = restore_cluster(pool)
         with pytest.raises(CoframeError, match="is not empty"):
             restore_cluster(pool)

@@ -18,8 +18,7 @@ class MemberStatus(Message, frozen=True):
 
     state: MemberState
     run_id: str  # Random; changes whenever the member starts to wait again.
-    is_first_start: bool = False  # The node's workers have never run.
-    log_position: LogPosition | None = None  # Of a waiting member's best log, if any; (0, 0) for SQLite.
+    log_position: LogPosition | None = None  # Of a waiting member's best log, if any; (0, 0) unless it is etcd's.
     founder_run_ids: tuple[str, ...] = ()  # By node, while this one founds a cluster. Empty for an absent node.
     has_quorum: bool = False  # A linearizable read has just succeeded.
     is_leader: bool = False
@@ -50,11 +49,6 @@ class Action(StrEnum):
 class Decision(NamedTuple):
     action: Action
     reason: str
-
-
-def is_first_start(statuses: Statuses) -> bool:
-    """Only a pool that has served changes its node set, so a later generation refutes the ``first-start`` files."""
-    return all(status is not None and status.is_first_start and status.generation == 0 for status in statuses)
 
 
 def _rank_log(status: MemberStatus) -> tuple[int, LogPosition]:
@@ -116,18 +110,12 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         return Decision(Action.WAIT, f"the members of nodes {active} have neither a quorum nor stopped")
     if any(status.generation != node_set.generation for status in reachable.values()):
         return Decision(Action.WAIT, f"some nodes have not yet stored generation {node_set.generation} of the node set")
-    if is_first_start(statuses):
-        return Decision(Action.FOUND if node_index == 0 else Action.WAIT, "no node has served this pool yet")
     if (log_count := sum(status.log_position is not None for status in serving)) < majority:
         reason = f"{log_count} nodes have a log, but {majority} are needed; restore a backup"
         if len(node_set.target) > len(node_set.nodes):
             reason += f". If the pool has grown to {len(node_set.target)} nodes, start the added nodes instead"
-        elif log_count == node_set.generation == 0 and any(status.is_first_start for status in serving):
-            replaced = [index for index, status in reachable.items() if not status.is_first_start]
-            reason += (
-                f". If the pool has not run since `pool init` or `pool restore`, nodes {replaced} need the directories "
-                "that it wrote, not replacements"
-            )
+        elif log_count == node_set.generation == 0:
+            reason += ". A new pool waits for the administrator's first command instead"
         return Decision(Action.WAIT, reason)
     # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
     excused = _list_excused_nodes(node_set, statuses)

@@ -1,4 +1,4 @@
-"""A node's copies of the metadata: its member's log, the best log of its earlier members, and the SQLite database.
+"""A node's copies of the metadata: its member's log, the best of its earlier members, SQLite and the initial records.
 
 A copy is deleted only while a more recent one is on the same disk, so a restart never costs the pool a replica.
 """
@@ -28,9 +28,8 @@ from coframe.node.etcd.write_ahead_log import (
     read_log,
 )
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.ownership import record_creator
 from coframe.node.settings import NodeSettings
-from coframe.node.state.initial_records import import_records, split_batches
+from coframe.node.state.initial_records import import_records, read_initial_records, split_batches
 from coframe.protocol.encoding import Count, Digest, HashedMessage, derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.crash_points import reach_crash_point
@@ -141,7 +140,7 @@ def _write_epoch_file(directory: Path, content: EpochFile) -> None:
 
 
 class LogStore:
-    """Except for ``complete_log``, ``retain_log`` and ``delete_database``, the methods require that etcd is stopped."""
+    """Except for ``complete_log``, ``retain_log`` and the deletion of other copies, etcd must be stopped."""
 
     def __init__(self, directory: NodeDirectory, settings: NodeSettings) -> None:
         self._directory = directory
@@ -173,11 +172,15 @@ class LogStore:
         if (path := self._directory.database_path).exists():
             async with open_database(path) as store:
                 logs.append(StoredLog(await _fetch_stored_epoch(store), EMPTY_POSITION, path))
+        if not logs and self._directory.initial_records_path.exists():  # Every store has started from those.
+            return StoredLog(0, EMPTY_POSITION, self._directory.initial_records_path)
         return max(logs, default=None)
 
     async def read_content(self, stored_log: StoredLog) -> LogContent:
         """Raises ``IntegrityError`` if the log is damaged."""
-        if stored_log.path == self._directory.database_path:
+        if stored_log.path == self._directory.initial_records_path:
+            revision, stored = 0, await asyncio.to_thread(read_initial_records, self._directory)
+        elif stored_log.path == self._directory.database_path:
             async with open_database(stored_log.path) as store:
                 await store.check_database()
                 revision, stored = 0, await store.get_prefix("")
@@ -213,7 +216,6 @@ class LogStore:
 
     def start_log(self, best_log: StoredLog | None, content: EpochFile) -> None:
         """Give the next member an empty directory, and keep ``best_log``."""
-        record_creator(self._directory, self._settings.node_index, self._directory.etcd_directory)
         if content.epoch > self.read_last_epoch():
             _write_epoch_file(self._directory.etcd_directory, EpochFile(content.epoch))
         if best_log is not None and best_log.path == self._current_path:
@@ -237,6 +239,9 @@ class LogStore:
 
     def delete_database(self) -> None:
         delete_database(self._directory.database_path)
+
+    def delete_initial_records(self) -> None:
+        self._directory.initial_records_path.unlink(missing_ok=True)
 
     def delete_etcd_logs(self) -> None:
         for path in (self._previous_path, self._current_path):

@@ -25,7 +25,6 @@ from coframe.node.etcd.guard import (
     choose_action,
     find_reason_to_stop,
     has_override,
-    is_first_start,
     list_founding_members,
     list_missing_logs,
     select_founders,
@@ -50,6 +49,7 @@ from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, r
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.etcd.versions import check_cluster_version
 from coframe.node.etcd.write_ahead_log import write_empty_log
+from coframe.node.ownership import claim_recreated_volume
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
 from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
@@ -158,7 +158,6 @@ class EtcdMember:
         self._state.member = MemberStatus(
             "waiting",
             secrets.token_hex(8),
-            self._directory.is_first_start and not self._state.has_served,
             log_position=best_log.position if best_log and best_log != self._damaged_log else None,
             log_epoch=log_epoch,
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
@@ -168,6 +167,7 @@ class EtcdMember:
 
     def _start_log(self, content: EpochFile) -> None:
         self._epoch = content.epoch
+        claim_recreated_volume(self._directory, self._settings.node_index, self._directory.etcd_directory)
         # Not in a thread, which would go on renaming logs after a cancellation.
         self._logs.start_log(self._best_log, content)
 
@@ -226,6 +226,7 @@ class EtcdMember:
         async with AsyncExitStack() as stack:
             process = await self._start_member(stack)
             self._logs.delete_database()
+            self._logs.delete_initial_records()
             self._directory.etcd_socket_path.symlink_to(self._directory.etcd_member_socket_path.name)
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
             self._trust_disk = False
@@ -263,9 +264,9 @@ class EtcdMember:
         return records if is_growth else records | build_start_check_records(records)
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
-        records = {}
-        if self._best_log is not None and not is_first_start(statuses):
-            records = await self._read_agreed_records(self._best_log, statuses)
+        if self._best_log is None:
+            raise UnavailableError("this node has no log from which to found a cluster")
+        records = await self._read_agreed_records(self._best_log, statuses)
 
         def identify_runs(items: Statuses) -> list[tuple[str, str, int] | None]:
             return [(item.run_id, item.state, item.generation) if item else None for item in items]

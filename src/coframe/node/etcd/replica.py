@@ -24,15 +24,14 @@ from coframe.node.etcd.supervisor_calls import (
     VerifyReply,
 )
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
+from coframe.node.ownership import claim_recreated_volume
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
-from coframe.node.state.initial_records import InitialRecords, import_records
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
 from coframe.node.state.rollback_check import check_rollback, find_newest_report_round, follow_revocations
 from coframe.node.state.start_check import begin_start_check
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
-from coframe.storage.files import read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
 from coframe.storage.metadata.sqlite import SqliteStore
@@ -147,13 +146,15 @@ class MetadataReplica:
         check_rollback(records, state.settings.node_index, report_round, RESTORE_REMEDY)
         if best_log.path != self._directory.database_path:
             records = build_successor_records(state, records)
-            if state.node_set.generation == 0:
+            if state.node_set.generation == 0 and best_log.path != self._directory.initial_records_path:
                 raise CoframeError(f"node.toml lists one node, but {best_log.path} is the log of a pool of several")
             if self._get_backend() != "sqlite":
                 return False
+            claim_recreated_volume(self._directory, state.settings.node_index, self._directory.data_directory)
             await logs.write_database(records, best_log.epoch + 1)
         await logs.add_missing_checksums()
         logs.delete_etcd_logs()
+        logs.delete_initial_records()
         async with open_metadata(self._directory) as store:
             if (stored := await fetch_node_set(store)) is None:
                 return state.node_set.generation == 0
@@ -216,7 +217,6 @@ class MetadataReplica:
 
     async def _serve_store(self, gateway: EtcdGateway | None) -> None:
         async with open_metadata(self._directory) as store:
-            await self._finish_first_start(store)
             self._state.has_served = True
             await run_until_first(
                 self._follow_node_set(store),
@@ -233,14 +233,6 @@ class MetadataReplica:
                 f"{self._directory.database_path} is damaged: {error}. Check the disk, and start the node again. "
                 f"{RESTORE_REMEDY} if it does not start"
             ) from error
-
-    async def _finish_first_start(self, store: MetadataStore) -> None:
-        directory = self._directory
-        if directory.initial_records_path.exists():
-            initial = read_message_file(directory.initial_records_path, InitialRecords)
-            records = {key: value.encode() for key, value in initial.records.items()}
-            await import_records(store, records, initial.final_key)
-        await asyncio.to_thread(directory.record_service)
 
     async def _follow_node_set(self, store: MetadataStore) -> None:
         backend = self._get_backend()

@@ -1,11 +1,19 @@
-"""The records with which a new metadata store starts. The supervisor loads them before any worker uses it."""
+"""The records with which a founded or restored pool's first metadata store starts."""
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Literal
 
-from coframe.protocol.encoding import Message
+from coframe.node.node_directory import NodeDirectory
+from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PRIVATE_FILE_MODE,
+    create_directory,
+    read_message_file,
+    write_file_atomically,
+)
 from coframe.storage.metadata import MetadataStore
 
 MAX_BATCH_RECORD_COUNT = 1000
@@ -14,8 +22,18 @@ MAX_BATCH_BYTES = 1 << 20
 
 class InitialRecords(Message, frozen=True):
     records: dict[str, str]  # The values are UTF-8.
-    final_key: str  # Written last; the store is complete once it has this key.
+    final_key: str = ""  # Unused; releases before 0.5.0 wrote it.
     version: Literal[1] = 1
+
+
+def write_initial_records(directory: NodeDirectory, initial: InitialRecords) -> None:
+    create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)
+    write_file_atomically(directory.initial_records_path, encode_message(initial), PRIVATE_FILE_MODE)
+
+
+def read_initial_records(directory: NodeDirectory) -> dict[str, bytes]:
+    records = read_message_file(directory.initial_records_path, InitialRecords).records
+    return {key: value.encode() for key, value in records.items()}
 
 
 def split_batches(records: Mapping[str, bytes], final_key: str) -> Iterator[dict[str, bytes]]:

@@ -20,9 +20,9 @@ from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.ownership import claim_data_directory, maintain_owner_files
 from coframe.node.settings import NodeSettings, is_listed, load_settings
-from coframe.node.start_checks import check_node_files, prepare_stored_state
+from coframe.node.start_checks import check_node_files
+from coframe.node.startup import prepare_node_directory
 from coframe.node.workers.liveness import (
     BUSY_TIMEOUT_FACTOR,
     HEARTBEAT_DESCRIPTOR_VARIABLE,
@@ -178,7 +178,6 @@ async def supervise_node(
             replica.run(),
             _run_workers(state, replica, worker_commands),
             _warn_about_certificates(directory),
-            maintain_owner_files(directory, settings.node_index),
         )
 
 
@@ -192,7 +191,6 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     check_node_files(directory, settings)
     worker_commands = list_worker_commands(directory, settings)
     with lock_node_directory(directory):
-        claim_data_directory(directory, settings.node_index)
-        prepare_stored_state(directory)
+        prepare_node_directory(directory, settings.node_index)
         settings = load_settings(directory.path)  # That may have set an old node set aside.
         asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, worker_commands, trust_disk)))
