@@ -178,10 +178,12 @@ def test_separate_wait_retries_an_unavailable_pool_only_after_a_request(tmp_path
         nodes.add_nodes(directory, (), None, None, False, True)
     pool.status, errors = replace(pool.status, pending_step=None), [UnavailableError("Cannot connect")]
 
-    async def handle_request(_client, *arguments):
+    async def handle_request(_client, method, target, *arguments):
+        if target == "/v1/member":  # The command's witness asks for it.
+            raise UnavailableError("Cannot connect")
         if errors:
             raise errors.pop()
-        return await pool.handle_request(*arguments)
+        return await pool.handle_request(method, target, *arguments)
 
     monkeypatch.setattr(PoolClient, "request", handle_request)
     monkeypatch.setattr(nodes, "POLL_INTERVAL_S", 0)

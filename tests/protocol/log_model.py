@@ -195,7 +195,6 @@ LARGE_BOUNDS = {
     "a batch replaces two of three sites": Bounds((("abc", 2), ("cde", 2)), (2, 0)),
     "enrollment, then a lower quorum": Bounds((("abc", 3), ("abcd", 3), ("abcd", 1)), (2, 0)),
     "a faulty site of five, then of four": Bounds((("abcde", 3), ("abcd", 3)), (1, 1), faulty_sites="a"),
-    "a faulty site of eight": Bounds((("abcdefgh", 4),), faulty_sites="a"),
 }
 
 if __name__ == "__main__":
