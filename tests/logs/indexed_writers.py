@@ -18,6 +18,7 @@ from tests.logs.test_damaged_logs import CODECS
 
 FRAME_SIZE, BIT_COUNT, FPS, CAMERA = (64, 96), 12, 30, "observation.images.top"
 FRAGMENTED = {"movflags": "frag_keyframe+empty_moov"}  # Without an edit list, B-frames delay the first frame.
+VISIBLE_LOSSES = ("no_hidden_video_losses",)
 BAG_WRITERS = {
     "mcap": partial(bag_writers.write_mcap, order_messages=list),
     "sqlite": bag_writers.write_humble_sqlite,
@@ -112,6 +113,21 @@ def write_v3_file(root, file_index, episodes, changes=None, surplus_count=0, tim
     write_video(root / f"videos/{CAMERA}/{file_index}.mp4", frames, **video_options)
 
 
+def build_header(stamp_ms, offset_ms=0):
+    """With an `offset_ms` of 0, the stamp is on the clock of the log times."""
+    seconds, nanoseconds = divmod(bag_writers.START_TIME_NS + round((stamp_ms + offset_ms) * 10**6), 10**9)
+    return {"stamp": {"sec": seconds, "nanosec": nanoseconds}}
+
+
+def list_stamped_images(frame_ids, log_times_ms, stamps_ms, topic="/camera/image_raw"):
+    """A stamp of None is unset."""
+    return [
+        (time_ms, topic, bag_writers.IMAGE, bag_writers.build_raw_image(frame, **header))
+        for frame, time_ms, stamp_ms in zip(draw_frames(frame_ids), log_times_ms, stamps_ms, strict=True)
+        for header in [{} if stamp_ms is None else {"header": build_header(stamp_ms)}]
+    ]
+
+
 def list_image_messages(frame_ids, times_ms):
     messages = []
     for frame_id, frame, time_ms in zip(frame_ids, draw_frames(frame_ids), times_ms, strict=True):
@@ -178,16 +194,14 @@ def read_frame_ids(path, expected_frames=None, has_rate_change=False, **options)
     return read_ids
 
 
-def count_corrupt_vp9_frames(
-    directory, times_ms, deliveries, is_error_resilient, has_stamps=True, allows_refusal=False
-):
+def count_corrupt_vp9_frames(directory, times_ms, deliveries, is_error_resilient, has_stamps=True, assume=()):
     """Return the number of frames that are read and differ from all frames of the complete stream."""
     packets, frames = encode_stream("vp9", 260, is_error_resilient)
     bag_writers.write_mcap(directory, list_video_messages("vp9", packets, times_ms, deliveries, has_stamps))
     try:
-        logs, intact_frames = open_logs(directory), set(map(bytes, frames))
+        logs, intact_frames = open_logs(directory, LogOptions(assume=assume)), set(map(bytes, frames))
     except LogError as error:
-        if not allows_refusal or "lost a message" not in str(error):
+        if assume or not ("lost a message" in str(error) or "no_hidden_video_losses" in str(error)):
             raise
         return 0
     episodes = (logs.read_frames(episode, 0, episode.frame_count, FRAME_SIZE)[0] for episode in logs.episodes)

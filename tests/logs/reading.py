@@ -1,6 +1,7 @@
 """Read logs through the commands and through the Python interface."""
 
 import json
+import re
 
 from click.testing import CliRunner
 
@@ -16,6 +17,15 @@ def inspect_logs(path, *arguments):
     result = run_data_command("inspect", path, "--json", *arguments)
     assert result.stdout, result.exception
     return json.loads(result.stdout), result
+
+
+def list_offered_assumptions(path, *arguments):
+    """Return the assumptions whose lines `data inspect` prints. Asserts that it names a file of `path` with them."""
+    output = run_data_command("inspect", path, "--check", "none", *arguments)
+    text = output.output + str(output.exception or "")
+    assumptions = [json.loads(names)[-1] for names in re.findall(r"set assume = (\[.*?]) under", text)]
+    assert not assumptions or re.search(f"left out as ambiguous: .*{re.escape(str(path))}", text)
+    return assumptions
 
 
 def read_episodes(path, frame_size=(1, 2), **options):

@@ -9,53 +9,68 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from coframe.datasets import LogError, open_logs
+from coframe.datasets import LogError, LogOptions, open_logs
 from coframe.datasets.images import decode_image
 from coframe.datasets.ros.av1 import OrderHints, _SequenceHeader, has_sequence_header
-from coframe.datasets.ros.camera import _convert_video_frame, convert_raw_image
-from coframe.datasets.ros.clock import find_repeated_intervals
+from coframe.datasets.ros.camera import LayoutError, _convert_video_frame, convert_raw_image
+from coframe.datasets.ros.irregular_times import find_falls
 from tests.logs import bag_writers
+from tests.logs.bag_writers import IMAGE
 from tests.logs.indexed_writers import (
     BAG_WRITERS,
+    VISIBLE_LOSSES,
     count_corrupt_vp9_frames,
     encode_stream,
     generate_frequent_losses,
     list_image_messages,
+    list_stamped_images,
     list_video_messages,
     read_frame_ids,
     write_unsorted_bag,
 )
-from tests.logs.reading import read_episodes
+from tests.logs.reading import list_offered_assumptions, read_episodes
 from tests.logs.test_damaged_logs import CODECS, create_moving_frames
 
 FRAME_COUNT = 120
 TIMES_MS = (40 * np.arange(FRAME_COUNT)).tolist()
 ALL_IDS = set(range(FRAME_COUNT))
+VIDEO_OPTIONS = LogOptions(assume=VISIBLE_LOSSES)
 ON_TIME = [(index, 0) for index in range(FRAME_COUNT)]
+
+
+def convert_padded_image(fields, layout):
+    """Convert without an assumption if that is possible. Otherwise, `layout` must be among those offered."""
+    try:
+        return convert_raw_image(fields)
+    except LayoutError as error:
+        assert layout in error.alternatives
+        return convert_raw_image(fields, [layout])
 
 
 def read_video_ids(directory, codec, deliveries, times_ms=TIMES_MS, has_stamps=True):
     packets, frames = encode_stream(codec, FRAME_COUNT)
     bag_writers.write_mcap(directory, list_video_messages(codec, packets, times_ms, deliveries, has_stamps))
-    return read_frame_ids(directory, frames)
+    return read_frame_ids(directory, frames, assume=() if has_stamps else VISIBLE_LOSSES)
 
 
 @pytest.mark.parametrize("container", BAG_WRITERS)
 @pytest.mark.parametrize("step_ms", [137, 200, 550, 1000, 2000])
-def test_episode_with_a_backward_clock_step_is_left_out_and_named(tmp_path, container, step_ms):
+def test_frames_around_a_backward_clock_step_are_left_out_and_named(tmp_path, container, step_ms):
     times_ms = [100 * index - step_ms * (index >= 20) + 60_000 * (index >= 40) for index in range(50)]
     write_unsorted_bag(tmp_path, list_image_messages(range(50), times_ms), container)
-    assert read_frame_ids(tmp_path) == set(range(40, 50))
-    [problem] = open_logs(tmp_path).unreadable
-    assert "episode run:0: the log time steps back" in problem
+    mixed_ids = range(19 - step_ms // 100, 21 + step_ms // 100)
+    assert read_frame_ids(tmp_path) >= set(range(50)) - {mixed_ids[0] - 1, *mixed_ids, mixed_ids[-1] + 1, 0, 39}
+    assert list_offered_assumptions(tmp_path)[-1] == "late_messages"
 
 
 def test_clock_step_of_the_commands_alone_is_found(tmp_path):
     messages = list_image_messages(range(40), range(0, 4000, 100))
     messages[40::2] = [(time_ms - 730, *rest) for time_ms, *rest in messages[40::2]]
     write_unsorted_bag(tmp_path, messages)
-    with pytest.raises(LogError, match="steps back"):
-        open_logs(tmp_path)
+    # The commands stay behind after the step, which no later message shows.
+    assert open_logs(tmp_path).episodes.frame_counts[0] <= 13 and list_offered_assumptions(tmp_path) == [
+        "late_messages"
+    ]
 
 
 @pytest.mark.parametrize(
@@ -71,9 +86,20 @@ def test_clock_step_of_the_commands_alone_is_found(tmp_path):
 def test_messages_that_are_only_written_late_or_twice_are_read(tmp_path, order, has_stamps):
     messages = list_image_messages(order, [100 * index for index in order])
     for index, (*_, fields) in zip(order, messages[1::2], strict=True):
-        fields["header"] = {"stamp": {"sec": index * has_stamps, "nanosec": 0}}
+        fields["header"] = {"stamp": {"sec": (1 + index) * has_stamps, "nanosec": 0}}
     write_unsorted_bag(tmp_path, messages)
-    assert read_frame_ids(tmp_path) == set(range(40))
+    is_repeated = len(order) > 40
+    assert list_offered_assumptions(tmp_path) == ([] if is_repeated else ["late_messages"])
+    assert read_frame_ids(tmp_path, assume=() if is_repeated else ("late_messages",)) == set(range(40))
+
+
+@pytest.mark.parametrize(("offset_ms", "assumptions"), [(-3_600_000, []), (0, ["late_messages"])])
+def test_only_stamps_of_another_clock_show_that_a_frame_was_written_late(tmp_path, offset_ms, assumptions):
+    order = np.r_[:9, 10, 9, 11:40]
+    images = list_stamped_images(order, (100 * order).tolist(), (100 * order + offset_ms).tolist())
+    write_unsorted_bag(tmp_path, [*(bag_writers.build_twist(100 * index, index) for index in range(40)), *images])
+    assert list_offered_assumptions(tmp_path) == assumptions
+    assert read_frame_ids(tmp_path, assume=tuple(assumptions)) == set(range(40))
 
 
 @pytest.mark.parametrize("codec", CODECS)
@@ -103,7 +129,10 @@ def test_loss_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, codec,
     deliveries = [(index, -40 * (index > 45)) for index in ALL_IDS - {45}]
     packets, frames = encode_stream(codec, FRAME_COUNT, is_error_resilient)
     bag_writers.write_mcap(tmp_path, list_video_messages(codec, packets, TIMES_MS, deliveries, False))
-    logs = open_logs(tmp_path)
+    assert "no_hidden_video_losses" in list_offered_assumptions(tmp_path)
+    if is_error_resilient:
+        return  # The assumption is false.
+    logs = open_logs(tmp_path, VIDEO_OPTIONS)
     episodes = [logs.read_frames(episode, 0, episode.frame_count, frames.shape[1:3])[0] for episode in logs.episodes]
     np.testing.assert_array_equal(np.concatenate(episodes), frames[np.r_[: 41 if codec == "vp9" else 45, 60:120]])
 
@@ -144,7 +173,8 @@ def test_single_channel_video_is_read_from_its_luma_plane(tmp_path, encoding, ce
 def test_padded_image_is_not_sheared(height, width, padded_height, padded_width):
     pixels = np.tile(np.random.default_rng(0).integers(0, 256, (width, 3), np.uint8), (height, 1, 1))
     data = np.pad(pixels, ((0, padded_height - height), (0, padded_width - width), (0, 0))).tobytes()
-    np.testing.assert_array_equal(convert_raw_image(bag_writers.build_raw_image(pixels, data=data)), pixels)
+    layout = f"image_layout_{3 * padded_width}x{padded_height}"
+    np.testing.assert_array_equal(convert_padded_image(bag_writers.build_raw_image(pixels, data=data), layout), pixels)
     with pytest.raises(ValueError, match=f"expected height {height} times step"):
         convert_raw_image(bag_writers.build_raw_image(pixels, data=pixels[1:].tobytes()))
 
@@ -162,6 +192,9 @@ def test_vp9_decimation_that_keeps_the_gop_size_yields_no_corrupt_frame(tmp_path
     packets, frames = encode_stream("vp9", 260, is_error_resilient)
     deliveries = [(index, 0) for index in range(260) if index < 60 or index % 3 == 0]
     bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 260 * 40, 40), deliveries))
+    if is_error_resilient:
+        assert "no_hidden_video_losses" in list_offered_assumptions(tmp_path) and not read_frame_ids(tmp_path)
+        return
     logs = open_logs(tmp_path)
     episodes = [logs.read_frames(episode, 0, episode.frame_count, frames.shape[1:3])[0] for episode in logs.episodes]
     assert set(map(bytes, frames[:60])) <= set(map(bytes, np.concatenate(episodes))) <= set(map(bytes, frames))
@@ -177,8 +210,9 @@ def test_jitter_below_half_a_period_is_not_a_loss(tmp_path):
 def test_clock_step_at_a_lower_frame_rate_is_found(tmp_path, step_ms):
     times_ms = np.cumsum(np.repeat([33, 100], [250, 50])) - step_ms * (np.arange(300) >= 280)
     write_unsorted_bag(tmp_path, list_image_messages(range(300), times_ms.tolist()))
-    with pytest.raises(LogError, match="steps back"):
-        open_logs(tmp_path)
+    assert read_frame_ids(tmp_path).isdisjoint(range(275, 285)) and "late_messages" in list_offered_assumptions(
+        tmp_path
+    )
 
 
 @pytest.mark.parametrize(
@@ -195,7 +229,8 @@ def test_late_message_at_an_irregular_rate_is_not_a_clock_step(tmp_path, times_m
     for index in swapped_indices:
         order[[index, index + 1]] = index + 1, index
     write_unsorted_bag(tmp_path, list_image_messages(order, times_ms[order].tolist()))
-    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [300]
+    assume = "late_messages", "bursts_as_recorded", "no_loss_at_rate_change"
+    assert open_logs(tmp_path, LogOptions(assume=assume)).episodes.frame_counts.tolist() == [300]
 
 
 IRREGULAR_TIMES = {  # In frame periods.
@@ -208,19 +243,10 @@ IRREGULAR_TIMES = {  # In frame periods.
 @pytest.mark.parametrize("pattern", IRREGULAR_TIMES)
 @pytest.mark.parametrize("step_periods", [1.3, 1.7, 2.6])
 def test_short_clock_step_among_irregular_frames_is_found(pattern, step_periods):
-    topic = Mock(iterate_messages=lambda *_: [Mock()])
+    topic = Mock(iterate_messages=lambda *_, **__: [Mock()])
     for start in range(45, 75):
         times = (33e6 * (IRREGULAR_TIMES[pattern] - step_periods * (np.arange(120) >= start))).astype(np.int64)
-        assert bool(find_repeated_intervals(topic, times, True)) == (np.diff(times) < 0).any(), start
-
-
-@pytest.mark.parametrize("pattern", IRREGULAR_TIMES)
-@pytest.mark.parametrize("delay_count", [1, 3, 12])
-def test_late_message_among_irregular_frames_is_no_clock_step_at_any_index(pattern, delay_count):
-    topic, times = Mock(iterate_messages=lambda *_: [Mock()]), (33e6 * IRREGULAR_TIMES[pattern]).astype(np.int64)
-    for index in range(45, 75):
-        stored_times = np.insert(np.delete(times, index), index + delay_count, times[index])
-        assert not find_repeated_intervals(topic, stored_times, True), index
+        assert any(find_falls(topic, times, 0)) == (np.diff(times) < 0).any(), start
 
 
 @pytest.mark.parametrize("is_error_resilient", [False, True])
@@ -270,39 +296,35 @@ def test_short_clock_step_is_found_by_stamps_of_another_clock(tmp_path, containe
     for frame_id, (*_, fields) in zip(frame_ids.tolist(), messages[1::2], strict=True):
         fields["header"] = {"stamp": {"sec": 1, "nanosec": 10**7 * frame_id}}
     write_unsorted_bag(tmp_path, messages, container)
-    with pytest.raises(LogError, match="steps back"):
-        open_logs(tmp_path)
+    options = {"assume": ("late_messages",)}
+    assert "steps back" in open_logs(tmp_path, LogOptions(**options)).unreadable[0]
+    assert read_frame_ids(tmp_path, **options) >= {*range(28), *range(36, 60)}
 
 
 def test_short_clock_step_is_found_by_the_sequence_numbers_of_ros_1():
     frame_ids = np.delete(np.arange(60), [30, 33])
     times = 10**6 * (40 * frame_ids - 82 * (frame_ids >= 32))
     messages = {
-        time: Mock(decode=lambda seq=seq: {"header": {"seq": seq}}) for time, seq in zip(times, frame_ids, strict=True)
+        time: Mock(decode=lambda seq=seq: {"header": {"seq": int(seq)}})
+        for time, seq in zip(times, frame_ids, strict=True)
     }
-    assert find_repeated_intervals(Mock(iterate_messages=lambda time, _: [messages[time]]), times, True)
+    [fall] = find_falls(Mock(iterate_messages=lambda time, *_, **__: [messages[time]]), times, 0)
+    assert fall.is_clock_step
 
 
 @pytest.mark.parametrize(("height", "row_counts"), [(720, (720, 384)), (720, (736, 368)), (1080, (1088, 640))])
-def test_zero_padding_selects_among_nv12_layouts_of_equal_size(height, row_counts):
-    def convert_planes(planes):
-        return convert_raw_image(
-            {"data": b"".join(map(bytes, planes)), "height": height, "width": 8, "encoding": "nv12"}
-        )
-
+@pytest.mark.parametrize("padding", ["constant", "edge", "wrap"])
+def test_nv12_layouts_of_equal_size_need_an_assumption(tmp_path, height, row_counts, padding):
     planes = np.split(np.random.default_rng(0).integers(16, 236, (height * 3 // 2, 8), np.uint8), [height])
-    padded = [np.pad(plane, ((0, count - len(plane)), (0, 0))) for plane, count in zip(planes, row_counts, strict=True)]
-    np.testing.assert_array_equal(convert_planes(padded), convert_planes(planes))
-
-
-@pytest.mark.parametrize(("chroma_range", "row_counts"), [((128, 129), (736, 368)), ((120, 124), (720, 384))])
-def test_plane_boundary_selects_among_nv12_layouts_with_nonuniform_padding(chroma_range, row_counts):
-    """The first case is a gray image from a decoder: its last chroma rows pass for the other layout's padding."""
-
-    def convert_planes(planes):
-        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
-
-    generator = np.random.default_rng(0)
-    luma = generator.integers(40, 44, (row_counts[0], 8), np.uint8)
-    chroma = generator.integers(*chroma_range, (row_counts[1], 8), np.uint8)
-    np.testing.assert_array_equal(convert_planes([luma, chroma]), convert_planes([luma[:720], chroma[:360]]))
+    pairs = zip(planes, row_counts, strict=True)
+    padded = np.vstack([np.pad(plane, ((0, count - len(plane)), (0, 0)), padding) for plane, count in pairs])
+    image, layout = bag_writers.build_raw_image(padded, "nv12", height=height), f"image_layout_8x{row_counts[0]}"
+    bag_writers.write_mcap(
+        tmp_path, [bag_writers.build_twist(0, 1), *((time, "/camera", IMAGE, image) for time in (0, 100))]
+    )
+    assumptions = list_offered_assumptions(tmp_path)
+    assert (
+        layout in assumptions and list_offered_assumptions(tmp_path, "--assume", ",".join(assumptions)) == assumptions
+    )
+    [(frames, _)] = read_episodes(tmp_path, (height, 8), assume=(layout,))
+    np.testing.assert_array_equal(frames[0], convert_raw_image(image | {"data": np.vstack(planes).tobytes()}))

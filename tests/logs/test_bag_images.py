@@ -12,6 +12,7 @@ from tests.logs.reading import read_episodes
 # One color in RGB, and in limited-range BT.601.
 SAMPLES = {"r": 200, "g": 100, "b": 30, "a": 255, "y": 121, "u": 82, "v": 177}
 FRAMES = writers.create_frames(0, 70)
+VIDEO_OPTIONS = LogOptions(assume=("no_hidden_video_losses",))  # The messages have no stamps.
 H264_OPTIONS = {"tune": "zerolatency", "crf": "4", "g": "30", "sc_threshold": "0"}
 
 
@@ -81,7 +82,7 @@ def test_swap_changes_only_images_without_a_declared_order(tmp_path, encoding, e
 def test_lost_h264_message_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, options, lost_index):
     packets = encode_video(FRAMES, **H264_OPTIONS | options)
     write_video(tmp_path, packets[:lost_index] + packets[lost_index + 1 :])
-    logs, keyframe_index = open_logs(tmp_path), 30 * (lost_index // 30 + 1)
+    logs, keyframe_index = open_logs(tmp_path, VIDEO_OPTIONS), 30 * (lost_index // 30 + 1)
     for episode, expected in zip(logs.episodes, (FRAMES[:lost_index], FRAMES[keyframe_index:]), strict=True):
         frames, _ = logs.read_frames(episode, 0, episode.frame_count, (1, 2))
         np.testing.assert_allclose(frames.astype(int), resize_frames(expected, 1, 2), atol=8)
@@ -103,7 +104,7 @@ def test_depth_image_is_refused(tmp_path):
 )
 def test_video_is_read_from_its_first_keyframe_at_any_start(tmp_path, video_format, encoder_name, options):
     write_video(tmp_path, encode_video(FRAMES, encoder_name, **options)[7:], video_format)
-    logs = open_logs(tmp_path)
+    logs = open_logs(tmp_path, VIDEO_OPTIONS)
     assert logs.findings.dropped_frames == {"/camera has had no keyframe in the episode": 23}
     for start, stop in ((0, 40), (1, 2), (28, 33), (39, 40)):
         frames, _ = logs.read_frames(logs.episodes[0], start, stop, (1, 2))
@@ -116,7 +117,7 @@ def test_h264_with_parameter_sets_only_in_the_first_message(tmp_path):
 
     first_packet, *packets = encode_video(FRAMES, **H264_OPTIONS)
     write_video(tmp_path, [first_packet, *map(remove_parameter_sets, packets)])
-    logs = open_logs(tmp_path)
+    logs = open_logs(tmp_path, VIDEO_OPTIONS)
     frames, _ = logs.read_frames(logs.episodes[0], 65, 70, (1, 2))
     np.testing.assert_allclose(frames.astype(int), resize_frames(FRAMES[65:], 1, 2), atol=8)
 
@@ -124,4 +125,4 @@ def test_h264_with_parameter_sets_only_in_the_first_message(tmp_path):
 def test_video_with_b_frames_is_refused(tmp_path):
     write_video(tmp_path, encode_video(FRAMES, bf="2", b_strategy="0", sc_threshold="0"))
     with pytest.raises(LogError, match="has B-frames"):
-        open_logs(tmp_path)
+        open_logs(tmp_path, VIDEO_OPTIONS)

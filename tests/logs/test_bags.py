@@ -32,10 +32,11 @@ def test_motion_has_the_same_named_actions_in_each_container_and_joint_order(tmp
         for index, pose in enumerate(MOTION)
     ]
     CONTAINERS[container](tmp_path, IMAGES + commands + TWISTS)
-    [(frames, actions)] = read_episodes(tmp_path, action="joint_states")
+    assume = ("late_messages",) if container == "mcap-out-of-order" else ()
+    [(frames, actions)] = read_episodes(tmp_path, action="joint_states", assume=assume)
     assert list(actions.items()) == list(NAMED_MOTION.items())
     np.testing.assert_array_equal(frames, resize_frames(FRAMES, 1, 2))
-    logs = open_logs(tmp_path)
+    logs = open_logs(tmp_path, LogOptions(assume=assume))
     assert logs.actions.names == tuple(f"{part}.{axis}" for part in ("linear", "angular") for axis in "xyz")
     assert logs.read_frames(logs.episodes[0], 41, 42, (1, 1))[1].tolist() == [[41, 0, 0, 0, 0, 0.25]]
     assert (logs.dropped_frame_count, logs.findings.summarize()) == (0, [])

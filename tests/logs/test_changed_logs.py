@@ -183,7 +183,7 @@ def test_parts_of_a_bag_keep_its_side_when_an_option_splits_it(tmp_path):
 def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays_held_out(tmp_path):
     write_random_logs(path := tmp_path / "later.hdf5", 1, seed=1)
     with h5py.File(path, "a") as file:
-        (episode := file["data/demo_0"])["actions"][:16] = 0
+        (episode := file["data/demo_0"])["actions"][:16] = 1
         parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
     keys = np.array([episode_keys._derive_key("episode content", *parts)], np.uint64)
     (tmp_path / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys, "training": keys[:0]}))
@@ -198,7 +198,7 @@ def write_idle_episodes(path, episode_count, seed):
     write_random_logs(path, episode_count, seed=seed)
     with h5py.File(path, "a") as file:
         for episode in file["data"].values():
-            episode["actions"][:16], episode["obs/top_image"][0] = 0, 0
+            episode["actions"][:16], episode["obs/top_image"][0] = 1, 1
         parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
     return episode_keys._derive_key("episode content", *parts)
 
@@ -231,7 +231,7 @@ def write_growing_episodes(directory, prefix, frame_count, idle_frame_count=0):
     for seed in range(20):
         generator = np.random.default_rng(seed)
         frames, actions = generator.integers(0, 256, (300, 4, 4, 3), np.uint8), generator.uniform(-1, 1, (300, 3))
-        actions[:idle_frame_count] = 0
+        actions[:idle_frame_count] = 1
         with h5py.File(directory / f"logs/{prefix}_{seed}.hdf5", "w") as file:
             file["observations/images/top"], file["action"] = frames[:frame_count], actions[:frame_count]
 
@@ -263,7 +263,7 @@ def test_episodes_that_start_with_an_aborted_idle_episode_get_their_own_share(tm
             write_random_logs(path := tmp_path / f"logs/{index}.hdf5", episodes_per_scan, seed=index)
         with h5py.File(path, "a") as file:
             for episode in file["data"].values():
-                episode["actions"][:10], episode["obs/top_image"][:10] = 0, 0
+                episode["actions"][:10], episode["obs/top_image"][:10] = 1, 1
         with open_source(tmp_path) as source:
             held_out_count = source.held_out_episode_count
     assert held_out_count == 2

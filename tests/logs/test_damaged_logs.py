@@ -35,13 +35,13 @@ def write_lossy_video(directory, codec, lost_indices, log_times_ms=None):
     """Return the frames of the complete stream. With `log_times_ms`, the messages have evenly spaced stamps."""
     encoder_name, options = CODECS[codec]
     packets = encode_video(create_moving_frames(60), encoder_name, **options)
-    messages = []
+    messages = [] if log_times_ms is None else [build_twist(-200, 0)]
     for index, packet in enumerate(packets):
         time_ms, fields = 100 * index, {"format": "av1" if codec == "libdav1d" else codec, "data": packet}
         if log_times_ms is not None:
-            fields["header"] = {"stamp": {"sec": index // 10, "nanosec": index % 10 * 10**8}}
+            fields["header"] = {"stamp": {"sec": 1 + index // 10, "nanosec": index % 10 * 10**8}}
             time_ms = log_times_ms[index]
-        messages.append(build_twist(time_ms, index))
+        messages.append(build_twist(100 * index, index))
         if index not in lost_indices:
             messages.append((time_ms, "/camera", COMPRESSED_IMAGE, fields))
     write_mcap(directory, messages)
@@ -67,8 +67,9 @@ def read_intact_indices(logs, expected_frames):
 )
 def test_lost_video_message_drops_the_frames_up_to_the_next_keyframe(tmp_path, codec, lost_indices, absent_indices):
     expected_frames = write_lossy_video(tmp_path, codec, lost_indices)
-    assert read_intact_indices(open_logs(tmp_path), expected_frames) == sorted(set(range(60)) - set(absent_indices))
-    report, result = inspect_logs(tmp_path, "--check", "all")
+    logs = open_logs(tmp_path, LogOptions(assume=("no_hidden_video_losses",)))
+    assert read_intact_indices(logs, expected_frames) == sorted(set(range(60)) - set(absent_indices))
+    report, result = inspect_logs(tmp_path, "--check", "all", "--assume", "no_hidden_video_losses")
     assert (result.exit_code, report["dropped_frame_count"]) == (0, len(absent_indices) - len(lost_indices))
 
 

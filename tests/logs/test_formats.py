@@ -77,12 +77,12 @@ def test_truncated_file_is_named(tmp_path, name, pattern):
 def test_video_shorter_than_its_episode_is_named(tmp_path):
     writers.write_lerobot_v2(tmp_path)
     next(tmp_path.rglob("*00.mp4")).write_bytes(next(tmp_path.rglob("*01.mp4")).read_bytes())
-    assert inspect_logs(tmp_path)[0]["unreadable"][0].endswith("000000.mp4: the video has no frame at 3.450 s")
+    assert inspect_logs(tmp_path)[0]["unreadable"][0].startswith("episode 0 has 70 rows and 9 frames in")
 
 
 def test_inconsistent_episodes_are_left_out(tmp_path):
     writers.write_aloha(tmp_path, (9, 9, 9, 9, 9))
-    for episode, actions in enumerate([np.zeros((9, 4)), np.zeros((5, 3)), np.full((9, 3), np.nan)]):
+    for episode, actions in enumerate([np.ones((9, 4)), np.zeros((5, 3)), np.full((9, 3), np.nan)]):
         with h5py.File(tmp_path / f"episode_{episode}.hdf5", "a") as file:
             del file["action"]
             file["action"] = actions

@@ -12,6 +12,8 @@ from coframe.datasets.disk_cache import DiskCache
 from tests.logs import writers
 from tests.logs.indexed_writers import draw_frames, read_frame_ids
 
+ZERO_ACTION = ("zero_rows_are_recorded",)  # The action of frame 0.
+
 
 def write_part(path, frame_ids):
     with h5py.File(path, "w") as file:
@@ -42,12 +44,12 @@ def test_linked_episodes_are_read_from_their_own_files(tmp_path, link_kind):
         return open_logs(path, index_cache=DiskCache(tmp_path / "site/cache/index.sqlite", 10**6))
 
     path = write_merged_file(tmp_path, [link_kind] * 3)
-    assert read_frame_ids(path) == {*range(10), *range(100, 110), *range(200, 210)}
+    assert read_frame_ids(path, assume=ZERO_ACTION) == {*range(10), *range(100, 110), *range(200, 210)}
     episode = open_cached_logs().episodes[1]
     version = episode.source.reader.describe_version(episode.location)
     (tmp_path / "part_1").rename(tmp_path / "moved")
     assert episode.source.reader.describe_version(episode.location) != version
-    assert read_frame_ids(path) == {*range(10), *range(200, 210)}
+    assert read_frame_ids(path, assume=ZERO_ACTION) == {*range(10), *range(200, 210)}
     [problem] = open_cached_logs().unreadable
     assert "episode demo_1" in problem and "part_1" in problem
     (tmp_path / "moved").rename(tmp_path / "part_1")
@@ -96,7 +98,7 @@ def test_virtual_dataset_needs_a_source_for_each_row(tmp_path, row_count, expect
     with h5py.File(tmp_path / "merged.hdf5", "w") as file:
         file.create_virtual_dataset("data/demo_0/obs/top", layout)
         file["data/demo_0/actions"] = np.arange(10.0)
-    assert read_frame_ids(tmp_path) == expected_ids
+    assert read_frame_ids(tmp_path, assume=ZERO_ACTION) == expected_ids
 
 
 def write_source_file(path, frames):
@@ -187,15 +189,8 @@ def test_episode_with_contradictory_virtual_sources_is_left_out(tmp_path, fault)
     assert [episode.name for episode in logs.episodes] == ["demo_1"] and len(logs.unreadable) == 1
 
 
-def test_libero_cameras_without_attributes_are_noted(tmp_path):
-    with h5py.File(tmp_path / "task.hdf5", "w") as file:
-        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = FRAMES, np.ones((6, 7))
-    [note] = open_logs(tmp_path).findings.notes
-    assert "LIBERO's cameras without its attributes" in note
-
-
 def test_dataset_beside_the_episodes_costs_no_episode(tmp_path):
     write_part(path := tmp_path / "demos.hdf5", range(10))
     with h5py.File(path, "a") as file:
         file["data/bounds"] = np.zeros(3)
-    assert read_frame_ids(path) == set(range(10))
+    assert read_frame_ids(path, assume=ZERO_ACTION) == set(range(10))

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as parquet
 import pytest
 
-from coframe.datasets import LogError, open_logs
+from coframe.datasets import LogOptions, open_logs
 from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
@@ -24,10 +24,11 @@ from tests.logs.indexed_writers import (
     write_v3_file,
     write_video,
 )
-from tests.logs.reading import inspect_logs
+from tests.logs.reading import inspect_logs, list_offered_assumptions
 
 IDS, INTACT_IDS = range(150), range(1000, 1020)
 TIMES = np.arange(150) / FPS
+SURPLUS, MISSING, BY_TIME = "surplus_frames_at_end", "missing_frames_at_end", "frames_at_row_times"
 FIRST_FILE, SECOND_FILE = {0: range(30), 1: range(100, 130)}, {2: range(200, 230), 3: range(300, 330)}
 
 
@@ -45,15 +46,27 @@ def join_ids(episodes, indices):
         {"rate": 31},
         {"rate": 60},
         {"times": TIMES + 1 / FPS, "rate": 29, "options": FRAGMENTED},
-        {"video_ids": range(170), "options": FRAGMENTED},
-        {"video_ids": [index // 2 if index % 2 == 0 else 999 for index in range(300)], "rate": 60},
-        {"video_ids": [999] * 10 + list(IDS), "times": TIMES + 10 / FPS},
     ],
 )
 def test_each_row_gets_its_frame_despite_another_clock(tmp_path, options):
     write_v2_episode(tmp_path, 0, IDS, **options)
     assert read_frame_ids(tmp_path) == set(IDS)
-    assert bool(open_logs(tmp_path).findings.notes) == ("video_ids" in options)
+    assert not open_logs(tmp_path).findings.summarize()
+
+
+@pytest.mark.parametrize(
+    ("options", "assumption"),
+    [
+        ({"video_ids": range(170), "options": FRAGMENTED}, SURPLUS),
+        ({"video_ids": [index // 2 if index % 2 == 0 else 999 for index in range(300)], "rate": 60}, BY_TIME),
+        ({"video_ids": [999] * 10 + list(IDS), "times": TIMES + 10 / FPS}, BY_TIME),
+    ],
+)
+def test_video_with_more_frames_than_rows_needs_its_assumption(tmp_path, options, assumption):
+    write_v2_episode(tmp_path, 0, IDS, **options)
+    assert list_offered_assumptions(tmp_path) == [assumption]
+    assert read_frame_ids(tmp_path, assume=tuple({SURPLUS, MISSING, BY_TIME} - {assumption})) == set()
+    assert read_frame_ids(tmp_path, assume=(assumption,)) == set(IDS)
 
 
 @pytest.mark.parametrize(
@@ -69,8 +82,8 @@ def test_each_row_gets_its_frame_despite_another_clock(tmp_path, options):
 def test_episode_without_a_certain_alignment_is_left_out_whole(tmp_path, options):
     write_v2_episode(tmp_path, 0, IDS, **options)
     write_v2_episode(tmp_path, 1, INTACT_IDS)
-    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
-    [problem] = open_logs(tmp_path).unreadable
+    assert read_frame_ids(tmp_path, assume=(SURPLUS, MISSING)) == set(INTACT_IDS)
+    [problem] = open_logs(tmp_path).findings.summarize()
     assert "episode 0" in problem
 
 
@@ -78,7 +91,7 @@ def test_copies_of_a_shared_video_are_left_out(tmp_path):
     for index, frame_ids in enumerate([range(75), range(75, 150)]):
         write_v2_episode(tmp_path, index, frame_ids, video_ids=IDS)
     write_v2_episode(tmp_path, 2, INTACT_IDS)
-    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
+    assert read_frame_ids(tmp_path, assume=(SURPLUS,)) == set(INTACT_IDS)
 
 
 @pytest.mark.parametrize(
@@ -87,7 +100,8 @@ def test_copies_of_a_shared_video_are_left_out(tmp_path):
 )
 def test_episodes_of_a_shared_video_get_their_frames_despite_another_clock(tmp_path, options):
     write_v3_file(tmp_path, 0, FIRST_FILE, **options)
-    assert read_frame_ids(tmp_path) == join_ids(FIRST_FILE, [0, 1])
+    assume = (SURPLUS,) if "surplus_count" in options else ()
+    assert read_frame_ids(tmp_path, assume=assume) == join_ids(FIRST_FILE, [0, 1])
 
 
 def test_episodes_that_claim_the_same_frames_are_left_out(tmp_path):
@@ -124,7 +138,8 @@ def test_invalid_metadata_costs_only_its_episodes(tmp_path, fault, indices):
     (tmp_path / "meta/episodes/0/._0.parquet").write_bytes(bytes(99))
     if fault == "footer":
         (tmp_path / "meta/episodes/0/1.parquet").write_bytes(b"PAR1")
-    assert read_frame_ids(tmp_path) == join_ids(FIRST_FILE | SECOND_FILE, indices)
+    # Without the last range, nothing confirms the length of the second video.
+    assert read_frame_ids(tmp_path, assume=(SURPLUS,)) == join_ids(FIRST_FILE | SECOND_FILE, indices)
     assert len(open_logs(tmp_path).unreadable) == (fault != "harmless")
 
 
@@ -167,7 +182,7 @@ def test_reading_an_episode_does_not_load_its_whole_row_group(tmp_path):
 def test_rows_that_select_frames_can_end_before_the_video(tmp_path, frame_ids, fps):
     write_v2_episode(tmp_path, 0, frame_ids, np.array(frame_ids) / FPS, range(120))
     write_info(tmp_path, "v2.1", fps=fps)
-    logs = open_logs(tmp_path)
+    logs = open_logs(tmp_path, LogOptions(assume=(BY_TIME,)))
     frames, _ = logs.read_frames(logs.episodes[0], 0, len(frame_ids), FRAME_SIZE)
     assert decode_frame_ids(frames).tolist() == list(frame_ids)
 
@@ -205,10 +220,15 @@ def test_avi_file_with_undecodable_leading_frames_is_left_out(tmp_path):
     assert "decodes to 140 frames, expected 147" in open_logs(tmp_path).unreadable[0]
 
 
-def test_surplus_frames_after_the_last_range_are_noted(tmp_path):
-    write_v3_file(tmp_path, 0, FIRST_FILE, surplus_count=3)
-    [note] = open_logs(tmp_path).findings.notes
-    assert "lasts 2.100 s, but its last episode ends at 2.000 s" in note
+@pytest.mark.parametrize(("deleted_index", "assumptions"), [(0, []), (1, []), (3, [SURPLUS])])
+def test_episode_that_is_deleted_from_the_metadata_matters_only_at_the_end_of_a_video(
+    tmp_path, deleted_index, assumptions
+):
+    write_v3_file(tmp_path, 0, EPISODES)
+    table = parquet.read_table(path := tmp_path / "meta/episodes/0/0.parquet")
+    parquet.write_table(table.take(indices := [index for index in EPISODES if index != deleted_index]), path)
+    assert list_offered_assumptions(tmp_path) == assumptions
+    assert read_frame_ids(tmp_path, assume=tuple(assumptions)) == join_ids(EPISODES, indices)
 
 
 @pytest.mark.parametrize("clip_count", [4, 9])
@@ -217,7 +237,7 @@ def test_subsampled_shared_video_is_read_after_its_last_episode_was_deleted(tmp_
     write_v3_file(tmp_path, 0, {index: range(60 * index, 60 * index + 60, 2) for index in range(3)}, ranges)
     clips = np.arange(60 * clip_count).reshape(-1, 60)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, rate=60, gop_size=25)
-    logs = open_logs(tmp_path)
+    logs = open_logs(tmp_path, LogOptions(assume=(BY_TIME,)))
     frames = np.concatenate([logs.read_frames(episode, 0, 30, FRAME_SIZE)[0] for episode in logs.episodes])
     assert decode_frame_ids(frames).tolist() == list(range(0, 180, 2))
 
@@ -230,30 +250,33 @@ def test_shared_video_with_a_doubled_rate_and_deleted_episodes_is_left_out(tmp_p
     write_v3_file(tmp_path, 0, EPISODES)
     clips = [*EPISODES.values(), *([999] * count for count in deleted_counts)]
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, 2 * FPS, gop_size)
-    with pytest.raises(LogError, match="keyframes do not confirm"):
-        open_logs(tmp_path)
+    assert read_frame_ids(tmp_path, assume=(SURPLUS, MISSING)) == set()
+    assert list_offered_assumptions(tmp_path) == [BY_TIME]
 
 
 @pytest.mark.parametrize("gop_size", [2, 10, 250])
 @pytest.mark.parametrize(
-    ("count_changes", "expected_indices"),
+    ("count_changes", "assumption", "expected_indices"),
     [
-        ([0, -1, 0, 0], [0]),
-        ([0, 0, 0, -9], [0, 1, 2]),
-        ([0, 0, 0, -39], [0, 1, 2]),
-        ([0, 3, 0, 0], [0, 1]),
-        ([0, 0, 1, 0], [0, 1, 2]),
-        ([2, 2, 2, 2], [0]),
-        ([0, 0, 0, 5], [0, 1, 2, 3]),
+        ([0, -1, 0, 0], MISSING, None),
+        ([0, 0, 0, -9], MISSING, [0, 1, 2]),
+        ([0, 0, 0, -39], MISSING, [0, 1, 2]),
+        ([0, 3, 0, 0], SURPLUS, None),
+        ([0, 0, 1, 0], SURPLUS, None),
+        ([2, 2, 2, 2], SURPLUS, None),
+        ([0, 0, 0, 5], SURPLUS, [0, 1, 2, 3]),
     ],
 )
-def test_episodes_that_a_shared_video_displaces_are_left_out(tmp_path, gop_size, count_changes, expected_indices):
+def test_episodes_that_a_shared_video_displaces_are_left_out(
+    tmp_path, gop_size, count_changes, assumption, expected_indices
+):
     """`count_changes` are the frames that each episode's clip has more than its rows and its range."""
     write_v3_file(tmp_path, 0, EPISODES)
     clips = [range(ids.start, ids.stop + change) for ids, change in zip(EPISODES.values(), count_changes, strict=True)]
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, gop_size=gop_size)
-    assert read_frame_ids(tmp_path) == join_ids(EPISODES, expected_indices)
-    assert len(open_logs(tmp_path).unreadable) == len(EPISODES) - len(expected_indices)
+    assert read_frame_ids(tmp_path) == set() and list_offered_assumptions(tmp_path) == [assumption]
+    if expected_indices:  # The assumption is true.
+        assert read_frame_ids(tmp_path, assume=(assumption,)) == join_ids(EPISODES, expected_indices)
 
 
 def test_short_shared_video_without_clip_boundaries_is_left_out(tmp_path):

@@ -1,5 +1,7 @@
 """Which recordings and episodes the index includes when they are incomplete or name their inputs differently."""
 
+import re
+
 import h5py
 import numpy as np
 import pytest
@@ -31,18 +33,20 @@ def write_bag(directory, names=("pan", "tilt"), other_messages=()):
     ("chunks", "written_count"),
     [((1, 4, 4, 3), 19), ((3, 4, 4, 3), 0), ((3, 4, 4, 3), 19), (None, 0), (None, 1), (None, 19)],
 )
-def test_episode_with_unwritten_frames_is_unreadable(tmp_path, chunks, written_count):
+def test_episode_with_unwritten_frames_is_named(tmp_path, chunks, written_count):
     write_aloha(tmp_path / "episode_0.hdf5", chunks=chunks)
     write_aloha(tmp_path / "episode_1.hdf5", chunks=chunks, written_count=written_count)
     logs = open_logs(tmp_path)
-    assert [episode.name for episode in logs.episodes] == ["episode_0"] and "never written" in logs.unreadable[0]
+    assert logs.episodes.frame_counts[0] == 20 and logs.episodes.frame_counts[1:].sum() < max(written_count, 1)
+    assert re.search("episode episode_1: .* never written", logs.findings.summarize()[0])
 
 
 def test_black_frame_before_the_end_is_read(tmp_path):
     write_aloha(path := tmp_path / "episode_0.hdf5")
     with h5py.File(path, "a") as file:
         file["observations/images/top"][:5] = file["observations/images/top"][-1, :3] = 0
-    logs = open_logs(path)
+    assert open_logs(path).transition_count == 14
+    logs = open_logs(path, LogOptions(assume=("black_frames_are_recorded",)))
     assert logs.transition_count == 19 and len(logs.read_frames(logs.episodes[0], 2, 20, (4, 4))[0]) == 18
 
 
@@ -53,7 +57,7 @@ def test_unwritten_frames_between_written_frames_are_unreadable(tmp_path, chunks
         file["observations/images/top"][13:] = FRAMES[13:]
     logs = open_logs(path)
     for start in (0, 10, 12):
-        with pytest.raises(LogError, match=f"frame {max(start, 10)} .* was never written"):
+        with pytest.raises(LogError, match=f"frame {max(start, 10)} .* may never have been written"):
             logs.read_frames(logs.episodes[0], start, 20, (4, 4))
     assert logs.read_frames(logs.episodes[0], 13, 20, (4, 4))[0].all()
 

@@ -103,7 +103,7 @@ def test_logs_that_do_not_fit_the_pool_are_refused(tmp_path):
     with pytest.raises(LogError, match="has 5 frames, expected at least 9"):
         LogSource(open_logs(tmp_path), replace(STEM, frame_stride=8))
     with pytest.raises(LogError, match="has width 14, but the pool expects width 3"):
-        LogSource(open_logs(tmp_path, LogOptions(action="qpos")), STEM)
+        LogSource(open_logs(tmp_path, LogOptions(action="qpos", assume=("zero_rows_are_recorded",))), STEM)
 
 
 def test_public_data_has_a_stem_that_fits_it(tmp_path):

@@ -1,4 +1,7 @@
-"""Faults at the limit of what a recording can show. The files of each expected failure hold no evidence of it."""
+"""Faults whose files equal those of a harmless recording. Neither may be misread, and what is left out is named.
+
+`read_frame_ids` asserts that each transition is true. The expected failures also equal an ordinary recording.
+"""
 
 from contextlib import suppress
 
@@ -16,7 +19,7 @@ from coframe.datasets import (
     open_logs,
     read_public_data,
 )
-from coframe.datasets.ros.camera import convert_raw_image
+from coframe.datasets.ros.camera import LayoutError, convert_raw_image
 from coframe.protocol.model_config import MODEL_PRESETS
 from tests.logs import writers
 from tests.logs.bag_writers import encode_video
@@ -34,6 +37,7 @@ from tests.logs.indexed_writers import (
     write_v3_file,
     write_video,
 )
+from tests.logs.reading import list_offered_assumptions
 from tests.logs.test_bag_images import H264_OPTIONS
 from tests.logs.test_bag_images import write_video as write_video_topic
 from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
@@ -71,10 +75,11 @@ def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
     assert count_silent_changes(tmp_path / "a.mp4", *CODECS["hevc"]) == 0
 
 
-NO_VP9_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error-resilient stream stays valid")
+def check_left_out(path, assumption):
+    assert read_frame_ids(path) == set() and list_offered_assumptions(path) == [assumption]
 
 
-@pytest.mark.parametrize("is_error_resilient", [False, pytest.param(True, marks=NO_VP9_TRACE)])
+@pytest.mark.parametrize("is_error_resilient", [False, True])
 @pytest.mark.parametrize(
     ("times_ms", "deliveries", "has_stamps"),
     [
@@ -86,16 +91,13 @@ NO_VP9_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an 
 )
 def test_vp9_losses_that_the_times_hide_are_found(tmp_path, times_ms, deliveries, has_stamps, is_error_resilient):
     # If every GOP has a loss, no episode remains.
-    assert (
-        count_corrupt_vp9_frames(tmp_path, times_ms, deliveries, is_error_resilient, has_stamps, allows_refusal=True)
-        == 0
-    )
+    assert count_corrupt_vp9_frames(tmp_path, times_ms, deliveries, is_error_resilient, has_stamps) == 0
+    assert not is_error_resilient or "no_hidden_video_losses" in list_offered_assumptions(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of an episode with a surplus end")
 def test_surplus_frames_at_the_start_of_one_video_are_found(tmp_path):
     write_v2_episode(tmp_path, 0, range(10, 40), video_ids=range(40))
-    read_frame_ids(tmp_path)
+    check_left_out(tmp_path, "surplus_frames_at_end")
 
 
 @pytest.mark.xfail(
@@ -113,86 +115,84 @@ def test_flipped_sign_without_a_state_is_refused(tmp_path):
         match_logs(open_signed_logs("site", -1), stem)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LIBERO's attributes tell the order of its rows")
-def test_libero_copy_without_attributes_is_upright(tmp_path):
-    frames = create_moving_frames(2)
-    with h5py.File(tmp_path / "task.hdf5", "w") as file:
-        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = frames[:, ::-1], np.ones((2, 7))
-    logs = open_logs(tmp_path)
-    np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 2, (64, 64))[0], frames)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only LIBERO's attributes tell that an action comes first"
+@pytest.mark.parametrize(
+    ("attributes", "expected"),
+    [
+        ({}, ["libero_original", "libero_original_upright", "libero_replayed", "libero_replayed_upright"]),
+        ({"bddl_file_name": "a.bddl"}, ["libero_original", "libero_original_upright"]),
+        ({"macros_image_convention": "opengl"}, ["libero_original", "libero_replayed"]),
+    ],
 )
-def test_libero_copy_without_attributes_has_the_action_after_each_frame(tmp_path):
+def test_libero_copy_without_attributes_needs_its_conventions(tmp_path, attributes, expected):
+    frames = create_moving_frames(3)
     with h5py.File(tmp_path / "task.hdf5", "w") as file:
-        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = create_moving_frames(3), [[0.0], [1], [2]]
-    logs = open_logs(tmp_path)
-    assert logs.read_vectors(logs.episodes[0], range(2)).actions.tolist() == [[1], [2]]
+        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = frames, [[5.0], [1], [2]]
+        file["data"].attrs.update(attributes)
+    with pytest.raises(LogError, match="no usable episode"):
+        open_logs(tmp_path)
+    assert list_offered_assumptions(tmp_path) == expected
+    for assumption in expected:
+        logs = open_logs(tmp_path, LogOptions(assume=(assumption,)))
+        actual_frames, actions = logs.read_frames(logs.episodes[0], 0, 2, (64, 64))
+        np.testing.assert_array_equal(actual_frames, frames[:2, :: 1 if "upright" in assumption else -1])
+        assert actions.tolist() == ([[1], [2]] if "original" in assumption else [[5], [1]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video with a surplus end")
 def test_surplus_frames_inside_a_shared_video_without_clip_boundaries_are_found(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
     write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.insert(np.arange(90), 30, [999] * 3)))
-    read_frame_ids(tmp_path)
+    check_left_out(tmp_path, "surplus_frames_at_end")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video at twice the rate")
 def test_video_with_a_doubled_rate_and_a_surplus_frame_for_each_row_is_not_subsampled(tmp_path):
     write_v2_episode(tmp_path, 0, range(30), video_ids=range(60), rate=2 * FPS)
-    read_frame_ids(tmp_path)
+    check_left_out(tmp_path, "frames_at_row_times")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of rows that start at one period")
 def test_rows_without_the_first_one_are_read_from_a_video_with_a_surplus_end(tmp_path):
     write_v2_episode(tmp_path, 0, range(1, 30), np.arange(1, 30) / FPS, range(40))
-    assert read_frame_ids(tmp_path) == set(range(1, 30))
+    check_left_out(tmp_path, "frames_at_row_times")
+    assert read_frame_ids(tmp_path, assume=("frames_at_row_times",)) == set(range(1, 30))
 
 
-@pytest.mark.xfail(strict=True, raises=LogError, reason="the files equal those of a header with twice the true rate")
 def test_subsampled_shared_video_without_clip_boundaries_is_read_after_a_deletion(tmp_path):
     ranges = {index: {"from_timestamp": index, "to_timestamp": index + 1} for index in range(3)}
     write_v3_file(tmp_path, 0, {index: range(60 * index, 60 * index + 60, 2) for index in range(3)}, ranges)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", [range(240)], rate=60)
-    assert open_logs(tmp_path).episode_count == 3
+    check_left_out(tmp_path, "frames_at_row_times")
+    assert open_logs(tmp_path, LogOptions(assume=("frames_at_row_times",))).episode_count == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the files equal those of a frame that is missing earlier"
-)
 def test_episodes_before_the_missing_end_of_a_shared_video_without_clip_boundaries_are_read(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", [range(89)])
-    assert read_frame_ids(tmp_path) == set(range(60))
+    check_left_out(tmp_path, "missing_frames_at_end")
+    assert read_frame_ids(tmp_path, assume=("missing_frames_at_end",)) == set(range(60))
 
 
-def count_unreadable_episodes(directory, frame_ids, times_ms):
-    """The bag ends with a separate intact episode."""
-    messages = list_image_messages([*frame_ids, 1000, 1001], [*times_ms, 60_000, 60_040])
-    write_unsorted_bag(directory, messages)
-    return len(open_logs(directory).unreadable)
+def read_unsorted_frame_ids(directory, frame_ids, times_ms):
+    write_unsorted_bag(directory, list_image_messages(frame_ids, times_ms))
+    assert "late_messages" in list_offered_assumptions(directory)
+    return read_frame_ids(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a message that is written late")
 def test_short_clock_step_next_to_lost_frames_is_found(tmp_path):
     frame_ids = np.delete(np.arange(60), [30, 33])
-    assert count_unreadable_episodes(tmp_path, frame_ids, (40 * frame_ids - 82 * (frame_ids >= 32)).tolist()) == 1
+    read_ids = read_unsorted_frame_ids(tmp_path, frame_ids, (40 * frame_ids - 82 * (frame_ids >= 32)).tolist())
+    assert read_ids >= {*range(28), *range(36, 60)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a short clock step")
 def test_late_message_during_a_brief_rise_of_the_frame_rate_is_read(tmp_path):
     times_ms, frame_ids = np.cumsum(np.repeat([80, 40, 80], [30, 4, 30])), np.r_[:31, 32, 31, 33:64]
-    assert count_unreadable_episodes(tmp_path, frame_ids, times_ms[frame_ids].tolist()) == 0
+    assert read_unsorted_frame_ids(tmp_path, frame_ids, times_ms[frame_ids].tolist()) >= {*range(26), *range(38, 64)}
+    logs = open_logs(tmp_path, LogOptions(assume=("late_messages", "bursts_as_recorded")))
+    assert logs.episodes.frame_counts.tolist() == [64]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of two chunks in reverse order")
 def test_clock_step_that_ends_one_period_before_an_earlier_stretch_is_found(tmp_path):
-    assert count_unreadable_episodes(tmp_path, range(40), [*range(800, 1600, 40), *range(0, 800, 40)]) == 1
+    assert read_unsorted_frame_ids(tmp_path, range(40), [*range(800, 1600, 40), *range(0, 800, 40)]) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes equal those of zero commands or black frames")
 @pytest.mark.parametrize(("key", "written_rows"), [("action", slice(10)), ("observations/images/top", slice(10, 20))])
 def test_unwritten_rows_in_allocated_hdf5_storage_are_found(tmp_path, key, written_rows):
     arrays = {"action": np.ones((20, 2)), "observations/images/top": draw_frames(range(20))}
@@ -206,15 +206,20 @@ def test_unwritten_rows_in_allocated_hdf5_storage_are_found(tmp_path, key, writt
                 dataset[rows] = values[rows]
     if len({path.read_bytes() for path in tmp_path.iterdir()}) > 1:
         pytest.fail("the interrupted file differs from the complete one, so a reader can distinguish them")
-    assert [episode.name for episode in open_logs(tmp_path).episodes] == ["complete"]
+    logs = open_logs(tmp_path)
+    for episode in logs.episodes:
+        frames, actions = logs.read_frames(episode, 0, episode.frame_count, (64, 96))
+        assert len(frames) == 10 and frames.all() and actions.all()
+    [left_out] = logs.findings.left_out
+    assert logs.episode_count == len(left_out.messages) == 2 and "episode interrupted" in left_out.messages[1]
+    assert open_logs(tmp_path, LogOptions(assume=(left_out.choices[0].assumption,))).transition_count == 38
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keyframes equal those of a GOP size of 55")
 def test_episode_before_a_shortened_clip_of_equal_length_is_read(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(55), 1: range(100, 158), 2: range(200, 237), 3: range(300, 331)})
     clips = range(55), range(100, 155), range(200, 237), range(300, 331)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, gop_size=250)
-    assert read_frame_ids(tmp_path) == set(range(55))
+    check_left_out(tmp_path, "missing_frames_at_end")
 
 
 def test_shortened_first_episode_with_the_keyframes_of_two_equal_clips_is_not_misread(tmp_path):
@@ -225,12 +230,11 @@ def test_shortened_first_episode_with_the_keyframes_of_two_equal_clips_is_not_mi
     assert read_frame_ids(tmp_path) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keyframes equal those of a shortened second clip")
 def test_shortened_episode_whose_range_ends_at_the_only_regular_keyframe_is_not_misread(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(55), 1: range(100, 137), 2: range(200, 240)})
     scenes = [*range(52), *range(100, 137)], range(200, 240)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", scenes, gop_size=55)
-    read_frame_ids(tmp_path)
+    check_left_out(tmp_path, "missing_frames_at_end")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both arms have equal statistics")
@@ -248,44 +252,32 @@ def test_swapped_arms_that_move_alike_are_refused(tmp_path):
         match_logs(open_ordered_logs("site", SWAPPED_ORDER), stem)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of an earlier change of the rate")
 def test_lost_frame_at_a_change_to_a_lower_rate_is_found(tmp_path):
     frame_ids, times_ms = np.delete(np.arange(80), 18), np.cumsum(np.repeat([40, 60], [20, 60]))
     write_unsorted_bag(tmp_path, list_image_messages(frame_ids, times_ms[frame_ids].tolist()))
-    read_frame_ids(tmp_path)
+    assert read_frame_ids(tmp_path) >= set(range(22, 80))
+    # Without stamps, the faster start also equals a queue that drains.
+    assert read_frame_ids(tmp_path, assume=("bursts_as_recorded",)) >= {*range(16), *range(22, 80)}
+    assert "no_loss_at_rate_change" in list_offered_assumptions(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="frame_num counts modulo 16")
 def test_loss_of_16_h264_messages_without_stamps_or_a_pause_is_found(tmp_path):
     frames = writers.create_frames(0, 30)
     packets = encode_video(frames, **H264_OPTIONS)
     write_video_topic(tmp_path, packets[:5] + packets[21:])
-    assert open_logs(tmp_path).episodes[0].frame_count == 5
+    check_left_out(tmp_path, "no_hidden_video_losses")
 
 
-SEVERAL_LAYOUTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes are valid in two layouts")
-
-
-@pytest.mark.parametrize(
-    "padding",
-    [{"constant_values": 128}, {"mode": "edge"}, pytest.param({"mode": "wrap"}, marks=SEVERAL_LAYOUTS)],
-    ids=["constant", "last_row", "stale_pixels"],
-)
-def test_nv12_planes_with_nonzero_padding_are_located(padding):
-    def convert_planes(planes):
-        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
-
-    luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
-    padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), **padding)
-    np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))
-
-
-@SEVERAL_LAYOUTS
 def test_padded_nv12_image_with_uniform_bars_has_its_colors():
-    def convert_planes(planes):
-        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
+    def convert_planes(planes, *assumptions):
+        fields = {"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"}
+        return convert_raw_image(fields, assumptions)
 
     luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
     luma[:64], luma[-64:], chroma[:32], chroma[-32:] = 16, 16, 128, 128
     padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), constant_values=128)
-    np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))
+    with pytest.raises(LayoutError, match="image_layout_8x720, image_layout_8x736"):
+        convert_planes([luma, padded_chroma])
+    np.testing.assert_array_equal(
+        convert_planes([luma, padded_chroma], "image_layout_8x720"), convert_planes([luma, chroma])
+    )

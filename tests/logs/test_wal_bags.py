@@ -12,6 +12,7 @@ from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.ros import container, sqlite_container
 from tests.logs.bag_writers import build_twist, list_images, write_humble_sqlite
 from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, list_image_messages
+from tests.logs.reading import read_episodes
 from tests.logs.writers import create_frames
 
 # Appends the last 10 of 30 frames to the write-ahead log, and closes the file at the end of its input.
@@ -75,6 +76,27 @@ def test_write_ahead_log_of_a_killed_recorder_is_read_whole_or_not_at_all(tmp_pa
     assert len(logs.read_frames(logs.episodes[0], 0, 30, (1, 1))[0]) == 30
     with start_script(READER, tmp_path / "run_0.db3"), pytest.raises(LogError, match="write-ahead log of another"):
         logs.read_frames(logs.episodes[0], 0, 30, (1, 1))
+
+
+@pytest.mark.parametrize("files", ["all", "without_shm", "empty_wal", "stale_shm"])
+def test_reading_a_killed_recorders_bag_changes_no_file(tmp_path, recorder, files):
+    def describe_directory():
+        return {
+            path.name: (path.stat().st_ctime_ns, path.is_file() and path.read_bytes())
+            for path in (tmp_path, *tmp_path.iterdir())
+        }
+
+    recorder.kill()
+    recorder.wait()
+    if files == "stale_shm":
+        (tmp_path / "run_0.db3-shm").write_bytes(bytes(32768))
+    elif files != "all":
+        (tmp_path / "run_0.db3-shm").unlink()
+    if files == "empty_wal":
+        (tmp_path / "run_0.db3-wal").write_bytes(b"")
+    description = describe_directory()
+    [(frames, _)] = read_episodes(tmp_path)
+    assert len(frames) == (20 if files == "empty_wal" else 30) and describe_directory() == description
 
 
 def test_index_of_an_open_bag_ends_before_a_skipped_row(tmp_path):

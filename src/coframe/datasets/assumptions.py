@@ -25,6 +25,7 @@ STATEMENTS = {
     "libero_replayed_upright": "the images are upright, and a row's action follows its frame",
     "late_messages": "the log time falls because messages were written late, and no clock stepped back",
     "evenly_spaced_bursts": "messages that were logged together were published one period apart",
+    "bursts_as_recorded": "the messages were really published at such irregular times",
     "stamps_on_log_clock": "the stamps are on the recorder's clock, so their delay is latency",
     "stamps_on_other_clock": "the stamps are on another clock, so their least delay is its offset",
     "no_loss_at_rate_change": "no frame was lost where the frame rate changes",

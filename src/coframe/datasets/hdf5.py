@@ -2,16 +2,19 @@
 
 import json
 import math
-from collections import ChainMap
+from collections import ChainMap, Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
+from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import Ambiguity, choose_assumption
 from coframe.datasets.disk_cache import describe_files, mark_read_uncacheable
 from coframe.datasets.hdf5_links import iterate_source_files, lacks_storage, list_linked_files, open_file
 from coframe.datasets.images import convert_to_rgb, decode_image
@@ -20,7 +23,6 @@ from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import (
     Columns,
     EpisodeProblem,
-    Frame,
     FrameHandler,
     LogEpisode,
     LogError,
@@ -35,6 +37,12 @@ _ACTION_KEYS = ("action", "actions", "base_action")
 _CHANNEL_COUNTS = (1, 3, 4)
 _FRAMES_PER_READ = 8
 _LIBERO_CAMERAS = frozenset(("agentview_rgb", "eye_in_hand_rgb"))
+_LIBERO_CONVENTIONS = {  # Whether a row's action precedes its frame, and whether the images are upside down.
+    "libero_original": (True, True),
+    "libero_original_upright": (True, False),
+    "libero_replayed": (False, True),
+    "libero_replayed_upright": (False, False),
+}
 _METADATA_CACHE_BYTES = 256 << 10
 
 
@@ -48,6 +56,7 @@ def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
 class _Location(NamedTuple):
     group_name: str  # In the opened file. `Group.name` is the name in the file that an external link leads to.
     linked_paths: tuple[Path, ...]
+    first_row: int
 
 
 @dataclass(frozen=True)
@@ -60,14 +69,16 @@ class _Reader:
     action_offset: int  # 1 if row i holds the observation that follows action i.
     is_bottom_up: tuple[bool, ...]  # For each camera.
     swaps_red_blue: bool  # Of encoded images.
+    assumptions: tuple[str, ...]
 
     def read_vectors(self, location: _Location, frames: range) -> Vectors:
         with attribute_errors(self.path), open_file(self.path) as file:
-            group, offset = file[location.group_name], self.action_offset
+            group, start = file[location.group_name], location.first_row
+            offset = start + self.action_offset
             return Vectors(
                 np.array(frames) * (self.frame_period_s or 1.0),
                 join_columns(self.action_masks, len(frames), lambda key: _read_rows(group[key], frames, offset)),
-                join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames)),
+                join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames, start)),
             )
 
     def read_images(
@@ -75,15 +86,17 @@ class _Reader:
     ) -> None:
         with attribute_errors(self.path), open_file(self.path) as file:
             images = file[location.group_name][self.camera_keys[camera_index]]
-            fill_value = images.fillvalue if images.ndim == 4 else None
+            fill_value = None if "black_frames_are_recorded" in self.assumptions else images.fillvalue
             for frames in ranges:
-                for first in frames[::_FRAMES_PER_READ]:
-                    for index, image in enumerate(images[first : min(first + _FRAMES_PER_READ, frames.stop)], first):
+                rows = range(location.first_row, len(images))[frames.start : frames.stop]
+                for first in rows[::_FRAMES_PER_READ]:
+                    for index, image in enumerate(images[first : min(first + _FRAMES_PER_READ, rows.stop)], first):
                         if images.ndim == 4:
-                            if _has_only_value(image, fill_value) and _has_earlier_written_frame(images, index):
+                            if fill_value is not None and _has_only_value(image, fill_value):
                                 raise LogError(
-                                    f"{self.path}: frame {index} of {images.name} was never written: every value is "
-                                    f"the fill value {fill_value}"
+                                    f"{self.path}: frame {index} of {images.name} may never have been written: every "
+                                    f"value is the fill value {fill_value}; add black_frames_are_recorded to `assume` "
+                                    "to read such frames"
                                 )
                             is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
                             frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
@@ -92,7 +105,7 @@ class _Reader:
                         on_frame(frame[::-1] if self.is_bottom_up[camera_index] else frame)
 
     def describe_version(self, location: _Location) -> object:
-        return describe_files([self.path, *location.linked_paths])
+        return describe_files([self.path, *location.linked_paths]), *filter(None, [location.first_row])
 
     def list_keys(self) -> list[str]:
         return [*self.camera_keys, *self.action_masks, *self.state_masks]
@@ -113,34 +126,52 @@ class _Reader:
                     f"{self.path}: {dataset.name} has shape {dataset.shape}, "
                     f"expected {(len(images), *row_shape)} to match {images.name}"
                 )
-        for key in self.camera_keys:
-            if _has_unwritten_end(group[key]):
-                raise LogError(
-                    f"{self.path}: {group[key].name} ends with frames that were never written: every value of frame "
-                    f"{len(images) - 1} is the fill value {group[key].fillvalue}"
-                )
         return len(images)
 
+    def find_written_frames(self, name: str, group: h5py.Group) -> tuple[range, list[Ambiguity]]:
+        """Leave out the first and last rows that equal the fill value, which HDF5 also returns for unwritten ones."""
+        frames, ambiguities = range(self.count_frames(group)), []
+        for key in self.list_keys():
+            dataset, is_camera = group[key], key in self.camera_keys
+            assumption = "black_frames_are_recorded" if is_camera else "zero_rows_are_recorded"
+            if assumption in self.assumptions or (is_camera and dataset.ndim != 4):
+                continue
+            rows, offset = _find_written_rows(dataset), self.action_offset * (key in self.action_masks)
+            # Storage is allocated by the first write, and a stationary robot writes only zeros to its base's key.
+            if len(rows) == len(dataset) or (not rows and key == "base_action" and len(self.action_masks) > 1):
+                continue
+            # A writer that stopped can have written only a part of its last frame.
+            stop = frames.stop if rows.stop == len(dataset) else rows.stop - offset - is_camera
+            if key not in self.state_masks and not is_camera and stop == frames.stop - 1 > 0:
+                stop = frames.stop  # No transition has the last frame's action.
+            kept = range(max(frames.start, rows.start - offset), min(frames.stop, stop))
+            if len(kept) < len(frames):
+                message = (
+                    f"{self.path}: episode {name}: {len(dataset) - len(rows)} first or last rows of {dataset.name} "
+                    f"hold only the fill value {dataset.fillvalue}, as rows do that were never written"
+                )
+                ambiguities.append(Ambiguity(name, message, len(frames) - len(kept), (assumption,)))
+                frames = kept
+        return frames, ambiguities
 
-def _has_only_value(image: Frame, value: object) -> bool:
-    return bool((image[0] == value).all() and (image == value).all())
+
+def _has_only_value(row: NDArray[Any], value: Any) -> bool:
+    is_equal = np.isnan if np.isnan(value) else partial(np.equal, value)
+    return bool(is_equal(row.flat[0]) and is_equal(row).all())
 
 
-def _is_written(images: h5py.Dataset, index: int) -> bool:
-    return any((images[selection] != images.fillvalue).any() for selection in ((index, 0), index))
+def _find_written_rows(dataset: h5py.Dataset) -> range:
+    """Return the rows from the first to the last that has another value than the fill value."""
+    # The sources of a virtual dataset have their own fill value, which is 0 by default.
+    fill_values, rows = {dataset.fillvalue, *([0] if dataset.is_virtual else [])}, range(len(dataset))
 
+    def is_written(index: int) -> bool:
+        selections = ((index, 0), index) if dataset.ndim == 4 else (index,)  # One line settles most frames.
+        parts = (np.asarray(dataset[selection]) for selection in selections)
+        return any(not any(_has_only_value(part, value) for value in fill_values) for part in parts)
 
-def _has_earlier_written_frame(images: h5py.Dataset, index: int) -> bool:
-    """Probe frames 0, 1, 3, 7 and so on below `index`, and its predecessor. A camera can start with black frames."""
-    probed_indices = [(1 << exponent) - 1 for exponent in range(index.bit_length())]
-    return index > 0 and any(_is_written(images, probed) for probed in (*probed_indices, index - 1))
-
-
-def _has_unwritten_end(images: h5py.Dataset) -> bool:
-    """Whether only the last frames have the fill value. Partly written storage is allocated in whole."""
-    if images.dtype != np.uint8 or not images.size:
-        return False
-    return not _is_written(images, len(images) - 1) and _has_earlier_written_frame(images, len(images) - 1)
+    start = next(filter(is_written, rows), len(rows)) if dataset.size else 0
+    return range(start, next(filter(is_written, rows[:start:-1]), start) + 1)[: len(rows) - start]
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:
@@ -191,7 +222,8 @@ def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], imag
 
 def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
     environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
-    rate = attributes.get("fps") or attributes.get("frame_rate") or environment.get("control_freq")
+    rates = attributes.get("fps"), attributes.get("frame_rate"), environment.get("control_freq")
+    rate = next((rate for rate in rates if rate is not None), None)
     if rate is not None and not 0 < float(rate) < math.inf:
         raise ValueError(f"the frame rate is {rate}, expected a positive number")
     return None if rate is None else float(rate)
@@ -200,7 +232,7 @@ def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
 class _Conventions(NamedTuple):
     frame_rate: float | None
     is_libero: bool
-    is_bottom_up: bool
+    is_bottom_up: bool | None  # None if the file does not state it.
 
 
 def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
@@ -210,8 +242,20 @@ def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
     if (frame_rate := _read_frame_rate(attributes)) is None:
         with suppress(AttributeError, TypeError, ValueError):  # No format defines the attributes of a root group.
             frame_rate = _read_frame_rate(ChainMap(*(group.file.attrs for group in groups)))
-    is_bottom_up = attributes.get("macros_image_convention") in ("opengl", b"opengl")
-    return _Conventions(frame_rate, "bddl_file_name" in attributes, is_bottom_up)
+    convention = attributes.get("macros_image_convention")
+    name = (convention.decode() if isinstance(convention, bytes) else str(convention)).strip().lower()
+    if convention is not None and name not in ("opengl", "opencv"):
+        raise ValueError(f"macros_image_convention is {convention!r}, expected opengl or opencv")
+    return _Conventions(frame_rate, "bddl_file_name" in attributes, None if convention is None else name == "opengl")
+
+
+def _list_libero_readings(stated: _Conventions) -> tuple[str, ...]:
+    """Return the assumptions that agree with the attributes of a file that has LIBERO's cameras."""
+    return tuple(
+        assumption
+        for assumption, (is_original, is_bottom_up) in _LIBERO_CONVENTIONS.items()
+        if is_original >= stated.is_libero and stated.is_bottom_up in (None, is_bottom_up)
+    )
 
 
 def _read_camera_conventions(owner: h5py.Group, group: h5py.Group, camera_key: str) -> _Conventions:
@@ -260,13 +304,16 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             with suppress(LogError), attribute_errors(path):  # Its episode reports the cause.
                 conventions = read_conventions(group)
                 break
-        if conventions[0].is_libero and format_name != "aloha":
-            recording.format = "libero"
-        elif format_name != "aloha" and _LIBERO_CAMERAS.intersection(recording.cameras):
-            recording.notes.append(
-                f"{path} has LIBERO's cameras without its attributes, so it is read as stored; if `coframe data "
-                "preview` shows it upside down, set the attribute macros_image_convention of /data to opengl"
+        is_libero, orientations = conventions[0].is_libero, tuple(bool(item.is_bottom_up) for item in conventions)
+        readings = _list_libero_readings(conventions[0]) if _LIBERO_CAMERAS.intersection(cameras) else ()
+        if len(readings) > 1 and (reading := choose_assumption(options.assume, *readings)):
+            is_libero, is_bottom_up = _LIBERO_CONVENTIONS[reading]
+            orientations = tuple(
+                is_bottom_up if item.is_bottom_up is None else item.is_bottom_up for item in conventions
             )
+            readings = ()
+        if is_libero and format_name != "aloha":
+            recording.format = "libero"
 
         def iterate_episode_values(key: str) -> Iterator[Values]:
             datasets = (group.get(key, ()) for group in map(groups.get, names) if isinstance(group, h5py.Group))
@@ -296,8 +343,9 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             state_masks,
             frame_period_s=frame_rate and 1 / frame_rate,
             action_offset=int(recording.format == "libero"),
-            is_bottom_up=tuple(item.is_bottom_up for item in conventions),
+            is_bottom_up=orientations,
             swaps_red_blue=options.swap_red_blue is not False,
+            assumptions=options.assume,
         )
         is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
         recording.uses_swap_red_blue = is_encoded
@@ -312,11 +360,19 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                         if linked_paths:  # HDF5 does not report why it cannot open a linked file.
                             mark_read_uncacheable()
                         raise LogError(f"{path}: episode {name}: {problem}")
-                    frame_count = reader.count_frames(group := file[group_name])
+                    frames, ambiguities = reader.find_written_frames(name, group := file[group_name])
                     if recording.linked_paths and (other := read_conventions(group)) != conventions:
                         raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
-                location = _Location(group_name, tuple(sorted(linked_paths)))
-                recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
+                recording.ambiguous += ambiguities
+                location = _Location(group_name, tuple(sorted(linked_paths)), frames.start)
+                if len(readings) > 1:
+                    message = f"{path}: episode {name} has LIBERO's cameras, but not all of LIBERO's attributes"
+                    recording.ambiguous.append(Ambiguity(name, message, len(frames), readings))
+                elif frames or not ambiguities:
+                    recording.dropped_frames += Counter(
+                        {"they are ambiguous": sum(item.frame_count for item in ambiguities)}
+                    )
+                    recording.episodes.append(LogEpisode(name, str(path), len(frames), reader.frame_period_s, location))
             except LogError as error:
                 recording.unreadable.append(EpisodeProblem(name, str(error)))
     return recording

@@ -2,7 +2,7 @@
 
 import codecs
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property, lru_cache, partial
@@ -13,10 +13,11 @@ from typing import Annotated, Any
 import msgspec
 import pyarrow.parquet as parquet
 
-from coframe.datasets.lerobot_alignment import VideoAligner, VideoClaim, index_video
+from coframe.datasets.assumptions import Ambiguity, choose_assumption
+from coframe.datasets.lerobot_alignment import Alignment, VideoAligner, VideoClaim, index_video
 from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, read_footer, read_rows
-from coframe.datasets.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys
-from coframe.datasets.options import LogOptions
+from coframe.datasets.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys, split_words
+from coframe.datasets.options import LogOptions, split_names
 from coframe.datasets.reader import (
     Columns,
     EpisodeProblem,
@@ -40,9 +41,10 @@ def _flatten_names(names: Any) -> list[Any]:
     if not isinstance(names, dict):
         return [names]
     if all(isinstance(index, int) for index in names.values()):
-        return sorted(names, key=names.__getitem__)
+        # With a repeated index, the surplus entry makes the names invalid.
+        return sorted(names, key=names.__getitem__) + [None] * (len(set(names.values())) < len(names))
     flattened = _flatten_names(list(names.values()))
-    if len(set(flattened)) == len(flattened):
+    if len(names) == 1 or len(set(map(str, flattened))) == len(flattened):
         return flattened
     return [f"{part}.{name}" for part, items in names.items() for name in _flatten_names(items)]
 
@@ -59,11 +61,32 @@ class _Feature(msgspec.Struct):
         info = (self.video_info or {}) | (self.info or {})
         return self.dtype in ("video", "image") and not (info.get("is_depth_map") or info.get("video.is_depth_map"))
 
-    def list_labels(self) -> Sequence[str | int]:
-        """Return the names if there is a distinct one for each column, and otherwise the indices."""
-        names, width = _flatten_names(self.names), math.prod(self.shape or ())
-        is_named = len(names) == len(set(names)) == width and all(isinstance(name, str) for name in names)
-        return names if is_named else range(width)
+
+def _list_labels(
+    recording: Recording, key: str, feature: _Feature, given_count: int, accepted: Sequence[str]
+) -> Sequence[str | int]:
+    """Return each column's name, or its index if it has none. `given_count` is the length of the names' option."""
+    names, width = _flatten_names(feature.names), math.prod(feature.shape or ())
+    # One name for each dimension, such as ["actions"] for the shape [7], names the axes.
+    if len(names) != width and (len(names) <= len(feature.shape or ()) or not any(names)):
+        return range(width)
+    labels = [index if name in (None, "", index) else str(name) for index, name in enumerate(names)]
+    counts = Counter(labels)
+    if len(labels) == len(counts) == width:
+        return labels
+    alternatives = ("repeated_names_in_order", "unnamed_columns") if len(labels) == width else ("unnamed_columns",)
+    assumption = choose_assumption(accepted, *alternatives)
+    if assumption == "repeated_names_in_order":
+        return [
+            label if counts[label] == 1 else f"{label}.{labels[:index].count(label)}"
+            for index, label in enumerate(labels)
+        ]
+    if assumption is None and given_count != width:
+        message = f"{recording.path}: {key} has the names {feature.names}, expected {width} distinct ones"
+        frame_count = sum(episode.frame_count for episode in recording.episodes)
+        recording.ambiguous.append(Ambiguity("", message, frame_count, alternatives))
+        recording.episodes.clear()
+    return range(width)
 
 
 class _Info(msgspec.Struct):
@@ -211,7 +234,7 @@ def _collect_locations(recording: Recording, info: _Info, entries: Iterator[_Ent
 
 def _align_videos(
     recording: Recording, locations: Sequence[Location], camera_index: int, feature: _Feature, fps: float
-) -> dict[int, VideoLocation | LogError]:
+) -> dict[int, Alignment | LogError]:
     """Return, by episode index, the frames of one camera's videos or why they are not certain."""
 
     def read_row_times(location: Location) -> Values:
@@ -222,7 +245,7 @@ def _align_videos(
         if (video := location.videos[camera_index]) and location.frame_count:
             claim = VideoClaim(location.episode_index, location.frame_count, video, partial(read_row_times, location))
             claims_by_path[video.path].append(claim)
-    results: dict[int, VideoLocation | LogError] = {}
+    results: dict[int, Alignment | LogError] = {}
     claims_by_size = defaultdict[tuple[int, int], list[VideoClaim]](list)  # Of videos with surplus frames.
     for path, claims in claims_by_path.items():
         try:
@@ -237,7 +260,6 @@ def _align_videos(
                 results[claim.episode_index] = aligner.align_episode(position)
             except LogError as error:
                 results[claim.episode_index] = error
-        recording.notes += aligner.notes
         if len(claims) == 1 and len(index.ticks) > claims[0].frame_count:
             claims_by_size[file_size, len(index.ticks)] += claims
         if feature.shape and not set(index.frame_size) <= set(feature.shape):
@@ -263,7 +285,9 @@ def _align_videos(
     return results
 
 
-def _add_episodes(recording: Recording, locations: list[Location], cameras: Sequence[_Feature], fps: float) -> None:
+def _add_episodes(
+    recording: Recording, locations: list[Location], cameras: Sequence[_Feature], fps: float, accepted: Sequence[str]
+) -> None:
     root, excluded_names = recording.path, {name for name, _ in recording.unreadable}
     is_file = lru_cache(16)(lambda path: (root / path).is_file())  # In v3, consecutive episodes share their files.
     describe_pointer = lru_cache(16)(lambda path: describe_lfs_pointer(root / path))
@@ -277,12 +301,22 @@ def _add_episodes(recording: Recording, locations: list[Location], cameras: Sequ
         paths += [video.path for video in location.videos if video]
         results = [alignment.get(location.episode_index) for alignment in alignments]
         errors = (str(result) for result in results if isinstance(result, LogError))
+        videos = [result for result in results if not isinstance(result, LogError)]
         if absent_paths := [path for path in paths if not is_file(path)]:
             recording.missing.append(EpisodeProblem(name, f"{root / absent_paths[0]} does not exist"))
         elif cause := next(filter(None, map(describe_pointer, paths)), None) or next(errors, None):
             recording.unreadable.append(EpisodeProblem(name, cause))
+        elif unresolved := {
+            item.assumption: item.evidence
+            for item in videos
+            if item and item.assumption and item.assumption not in accepted
+        }:
+            recording.ambiguous += [
+                Ambiguity(name, evidence, location.frame_count, (assumption,))
+                for assumption, evidence in unresolved.items()
+            ]
         else:
-            aligned = location._replace(videos=tuple(item for item in results if not isinstance(item, LogError)))
+            aligned = location._replace(videos=tuple(item.video if item else None for item in videos))
             recording.episodes.append(LogEpisode(name, str(root), location.frame_count, 1 / fps, aligned))
     recording.notes += [f"{root / path} is not read: the metadata lists no episode in it" for path in unlisted_paths]
 
@@ -303,8 +337,11 @@ def _parse_features(info_path: Path, info: _Info, options: LogOptions) -> tuple[
             if key not in _INDEX_KEYS:
                 features[key] = msgspec.convert(fields, _Feature)
         except msgspec.ValidationError as error:
-            is_camera = isinstance(fields, dict) and fields.get("dtype") in ("video", "image")
-            is_action = key in ("action", "actions", "base_action")
+            words, dtype = set(split_words(key)), fields.get("dtype") if isinstance(fields, dict) else None
+            is_camera = dtype in ("video", "image") or (
+                not isinstance(dtype, str) and bool(words & {"image", "images"})
+            )
+            is_action = bool(words & {"action", "actions"})
             if (is_action and options.action is None) or (is_camera and options.camera is None):
                 raise LogError(f"{info_path}: the feature {key} is invalid: {error}") from error
             notes.append(f"{info_path}: the feature {key} is invalid, and is left out: {error}")
@@ -337,7 +374,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
     ]
     video_keys = [camera if features[camera].dtype == "video" else None for camera in cameras]
     locations = _collect_locations(recording, info, list_locations(root, info, video_keys))
-    _add_episodes(recording, locations, [features[camera] for camera in cameras], info.fps)
+    _add_episodes(recording, locations, [features[camera] for camera in cameras], info.fps, options.assume)
 
     def iterate_episode_values(key: str) -> Iterator[Values]:
         for episode in recording.episodes:
@@ -345,7 +382,8 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                 yield read_rows(root, episode.location, [key]).columns[key]
 
     def select_vector(kind: VectorKind, keys: Sequence[str]) -> tuple[Columns, ColumnMasks]:
-        labels = {key: features[key].list_labels() for key in keys}
+        given_count = len(split_names(getattr(options, f"{kind}_names")))
+        labels = {key: _list_labels(recording, key, features[key], given_count, options.assume) for key in keys}
         return select_columns(recording, kind, options, labels, iterate_episode_values)
 
     recording.actions, action_masks = select_vector("action", action_keys)

@@ -1,10 +1,9 @@
-"""Assign a video frame to each row of a LeRobot episode, or show that the files contradict each other.
+"""Assign a video frame to each row of a LeRobot episode, and name the assumption that the assignment needs.
 
-The rows' clock and the video's can differ in origin and in rate, so equal counts decide before times do.
+The rows' clock and the video's can differ in origin and in rate, so only equal counts need no assumption.
 """
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,14 +11,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.datasets.lerobot_keyframes import ClipBoundaries, read_keyframe_indices
 from coframe.datasets.lerobot_reader import VideoLocation, lacks_presentation_times, open_video
 from coframe.datasets.reader import LogError, Values
 
-_TIME_TOLERANCE = 0.49  # In frame periods, as are the next three.
+_TIME_TOLERANCE = 0.49  # In frame periods, as are the next two.
 _EXACT_TOLERANCE = 0.25  # A drift cannot pass from one frame to the next without exceeding this.
 _GAP_PERIODS = 1.5
-_ROUNDING_TOLERANCE = 0.02  # Measured times differ from the video's by more than this.
 
 
 class VideoIndex(NamedTuple):
@@ -41,6 +38,12 @@ class VideoClaim(NamedTuple):
     frame_count: int
     video: VideoLocation
     read_row_times: Callable[[], Values]
+
+
+class Alignment(NamedTuple):
+    video: VideoLocation  # With each row's frame.
+    assumption: str | None = None
+    evidence: str = ""  # Why the assumption is needed.
 
 
 def _read_regular_ticks(stream: Any) -> NDArray[np.int64] | None:
@@ -78,44 +81,22 @@ def _match_rows(index: VideoIndex, times: Values, claim: VideoClaim, fps: float)
     period_s, has_equal_count = index.period_s, len(times) == claim.frame_count
     if has_equal_count and not (np.diff(times) > _GAP_PERIODS * period_s).any():
         return np.arange(len(times))
-    row_times = claim.read_row_times()
-    origin = times[0] if len(times) else claim.video.start_s
-    shares_origin = has_equal_count or abs(row_times[0] - origin) <= _EXACT_TOLERANCE * period_s
-    targets = origin + row_times - (row_times[0] if shares_origin else 0)
+    counts = f"episode {claim.episode_index} has {claim.frame_count} rows and {len(times)} frames in {index.path}"
     if len(times) < claim.frame_count:
-        distances = np.abs(targets - times[_find_nearest(times, targets)]) if len(times) else targets
-        raise LogError(
-            f"episode {claim.episode_index} has {claim.frame_count} rows and {len(times)} frames in {index.path}: "
-            f"the video has no frame at {targets[distances.argmax()]:.3f} s"
-        )
-    frames = _find_nearest(times, targets)
-    error, steps = np.abs(targets - times[frames]).max() / period_s, np.diff(frames)
-    reaches_end = times[-1] - targets[-1] < (1 - _EXACT_TOLERANCE) / fps or frames[-1] == len(times) - 1
-    if (steps == 1).all():
-        # Rows can start at one period although the first frame is theirs, and a video's offset can be a codec's delay.
-        has_known_start = frames[0] == 0 or reaches_end or (frames[0] > 1 and index.ticks[0] == 0)
-        # A drift can carry the rows across a lost frame, so each gap of the video must be a gap of the rows too.
-        intervals = np.diff(times[frames]) / period_s
-        gap_errors = np.abs(intervals - np.diff(targets) / period_s)[intervals > _GAP_PERIODS]
-        is_aligned = gap_errors.max(initial=error) <= _TIME_TOLERANCE and has_known_start
+        raise LogError(f"{counts}, expected a frame for each row")
+    row_times = claim.read_row_times()
+    shares_origin = has_equal_count or abs(row_times[0] - times[0]) <= _EXACT_TOLERANCE * period_s
+    targets = times[0] + row_times - (row_times[0] if shares_origin else 0)
+    frames = np.searchsorted((times[1:] + times[:-1]) / 2, targets)
+    errors, steps = (targets - times[frames]) / period_s, np.diff(frames)
+    if (steps == 1).all():  # A drift can carry the rows across a lost frame, so each gap must be one of the rows too.
+        gap_errors = np.diff(errors)[np.diff(times[frames]) > _GAP_PERIODS * period_s]
+        errors, tolerance = np.append(errors, gap_errors), _TIME_TOLERANCE
     else:  # The video has a higher rate, or rows were deleted.
         tolerance = _TIME_TOLERANCE / (fps * period_s) if _GAP_PERIODS * period_s * fps <= 1 else _EXACT_TOLERANCE
-        # Rows that were selected from the video's frames have exactly their times, and can end before the video.
-        has_known_start = frames[0] == 0 or ((targets[0] - times[0]) * fps > _GAP_PERIODS and index.ticks[0] == 0)
-        has_short_surplus = times[-1] - targets[-1] < (targets[-1] - targets[0]) / 2
-        is_selection = error <= _ROUNDING_TOLERANCE and has_known_start and has_short_surplus
-        is_aligned = (steps > 0).all() and (reaches_end or is_selection) and error <= tolerance
-    if not is_aligned:
-        raise LogError(
-            f"{index.path}: episode {claim.episode_index} has {len(times)} frames from {times[0]:.3f} to "
-            f"{times[-1]:.3f} s and {claim.frame_count} rows from {row_times[0]:.3f} to {row_times[-1]:.3f} s, "
-            "expected one frame for each row, or a frame at each row's time"
-        )
-    return frames
-
-
-def _find_nearest(times: Values, targets: Values) -> NDArray[np.intp]:
-    return np.searchsorted((times[1:] + times[:-1]) / 2, targets)
+    if not ((steps > 0).all() and np.abs(errors).max() <= tolerance):
+        raise LogError(f"{counts}: the video has no frame at {targets[np.abs(errors[: len(frames)]).argmax()]:.3f} s")
+    return np.asarray(frames)
 
 
 class VideoAligner:
@@ -124,7 +105,6 @@ class VideoAligner:
     def __init__(self, index: VideoIndex, claims: Sequence[VideoClaim], fps: float) -> None:
         self._index, self._fps, self._times = index, fps, index.times_s
         self.claims = sorted(claims, key=lambda claim: claim.video.start_s)
-        self.notes: list[str] = []
         self._starts = np.array([claim.video.start_s for claim in self.claims])
         self._counts = np.array([claim.frame_count for claim in self.claims])
         self._first_frames = [0, *accumulate(self._counts.tolist())]
@@ -135,13 +115,8 @@ class VideoAligner:
         is_relative = self._starts[0] <= self._times[0] + _TIME_TOLERANCE * index.period_s
         self._offset_s = self._times[0] - self._starts[0] if is_relative else 0.0
         self._is_full = self._first_frames[-1] == len(self._times)
+        self._has_other_rate = abs(index.period_s * fps - 1) * len(self._times) > _TIME_TOLERANCE
         self._is_tiled = self._is_full and self._has_proportional_ranges()
-        video_stop_s = self._times[-1] - self._times[0] + index.period_s
-        if not self._is_full and video_stop_s - self._stops[-1] > _TIME_TOLERANCE * index.period_s:
-            self.notes.append(
-                f"{index.path} lasts {video_stop_s:.3f} s, but its last episode ends at {self._stops[-1]:.3f} s; "
-                "the surplus is taken to be at the video's end, unless its keyframes show otherwise"
-            )
 
     def _has_proportional_ranges(self) -> bool:
         spans = np.diff(np.append(self._starts, self._stops[-1]))
@@ -176,69 +151,42 @@ class VideoAligner:
         ):
             stop = min(stop + 1, len(times))  # to_timestamp is the time of the last frame.
         start_error = abs(times[min(start, len(times) - 1)] - claim.video.start_s - offset) / period_s
-        has_other_rate = abs(period_s * self._fps - 1) * max(stop, claim.frame_count) > _TIME_TOLERANCE
         if (
             not has_known_origin
             or (self._is_full and range(start, stop) != counted_range)
-            or (start < stop and start_error > (_EXACT_TOLERANCE if has_other_rate else _TIME_TOLERANCE))
+            or (start < stop and start_error > (_EXACT_TOLERANCE if self._has_other_rate else _TIME_TOLERANCE))
         ):
             raise LogError(
                 f"{self._index.path}: from_timestamp {claim.video.start_s:.3f} s and length {claim.frame_count} of "
                 f"episode {claim.episode_index} do not fit the video's {len(times)} frames from {times[0]:.3f} to "
                 f"{times[-1]:.3f} s"
             )
-        if not self._is_full and (len(self.claims) > 1 or claim.video.start_s > 0):
-            self._check_position(position, has_other_rate)
         return range(start, stop)
 
-    @cached_property
-    def _clips(self) -> ClipBoundaries:
-        index, times = self._index, self._times
-        bounds_s = np.array([self._starts, self._min_stops]) + self._offset_s
-        overshoots = np.rint((bounds_s - times[-1]) / index.period_s - 1).clip(min=0).astype(np.intp)
-        starts, stops = np.searchsorted(times, bounds_s - index.period_s / 2) + overshoots
-        return ClipBoundaries(read_keyframe_indices(index.path, index.ticks), len(times), starts, stops)
+    def _measure_surplus(self) -> float:
+        """Return by how many periods the video outlasts the last range. Unless 0, any episode can be displaced."""
+        video_stop_s = self._times[-1] + self._index.period_s - self._offset_s
+        last_stop_s = np.fmax(self._stops[-1], self._starts[-1] + self._counts[-1] * self._index.period_s)
+        surplus = float(video_stop_s - last_stop_s) / self._index.period_s
+        return 0 if abs(surplus) <= _TIME_TOLERANCE else surplus
 
-    def _check_position(self, position: int, has_other_rate: bool) -> None:
-        """If the video does not end with its last range, frames can be missing or inserted before an episode."""
-        claim, period_s = self.claims[position], self._index.period_s
-        video_stop_s = self._times[-1] + period_s - self._offset_s
-        row_stop_s = self._starts[-1] + self._counts[-1] / self._fps
-        surplus_s = video_stop_s - (row_stop_s if np.isnan(self._stops[-1]) else self._stops[-1])
-        if has_other_rate:
-            # The ranges can be times of the video, or frame indices divided by fps if the header's rate is wrong.
-            has_equal_end = abs(surplus_s) <= period_s or abs(video_stop_s - row_stop_s) <= 1 / self._fps
-            # Clips of equal length match some boundaries in both cases, so no clip may contradict the ranges.
-            is_valid = has_equal_end or (
-                surplus_s > 0 and self._clips.fits_ranges and position < self._clips.confirmed_count
-            )
-            if abs(period_s * self._fps - 1) > _EXACT_TOLERANCE:
-                is_valid &= not self._clips.has_interior_restart(np.rint(self._starts * self._fps).astype(np.intp))
-        elif abs(surplus_s) <= _TIME_TOLERANCE * period_s:
-            return
-        elif surplus_s < 0:
-            is_valid = position < self._clips.confirmed_count
-        else:  # Surplus frames at the end are common.
-            is_valid = position < self._clips.undisplaced_count
-        if not is_valid:
-            raise LogError(
-                f"{self._index.path} has {len(self._times)} frames in {video_stop_s:.3f} s for ranges that end at "
-                f"{video_stop_s - surplus_s:.3f} s, and its keyframes do not confirm from_timestamp "
-                f"{claim.video.start_s:.3f} s and length {claim.frame_count} of episode {claim.episode_index}"
-            )
-
-    def align_episode(self, position: int) -> VideoLocation:
-        """Return the location of `claims[position]` with each row's frame. Raises LogError if that is not certain."""
+    def align_episode(self, position: int) -> Alignment:
+        """Align `claims[position]`. Raises LogError if no assumption reconciles its rows with the video."""
         claim, index = self.claims[position], self._index
         self._check_overlap(position)
         frames = self._find_frame_range(position)
         matches = _match_rows(index, self._times[frames.start : frames.stop], claim, self._fps)
-        if len(frames) > claim.frame_count:
-            self.notes.append(
-                f"{index.path} has {len(frames)} frames for the {claim.frame_count} rows of episode "
-                f"{claim.episode_index}; the frames at the rows' times are read"
-            )
         ticks = index.ticks[frames.start + matches]
         steps = np.unique(np.diff(ticks)).tolist()
         frame_ticks = range(ticks[0], ticks[-1] + 1, *steps) if len(steps) <= 1 else tuple(ticks.tolist())
-        return claim.video._replace(frame_ticks=frame_ticks, tick_s=index.tick_s)
+        video, surplus = claim.video._replace(frame_ticks=frame_ticks, tick_s=index.tick_s), self._measure_surplus()
+        if len(frames) == claim.frame_count and (self._is_full or not (surplus or self._has_other_rate)):
+            return Alignment(video)
+        assumption = "missing_frames_at_end" if surplus < 0 else "surplus_frames_at_end"
+        if matches[-1] >= len(matches) or (self._has_other_rate and frames.start):
+            assumption = "frames_at_row_times"
+        evidence = (
+            f"episode {claim.episode_index} has {claim.frame_count} rows in {index.path}, "
+            f"which has {len(self._times)} frames for {self._first_frames[-1]} rows"
+        )
+        return Alignment(video, assumption, evidence)

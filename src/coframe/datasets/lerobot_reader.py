@@ -84,11 +84,11 @@ def _convert_column(table: pyarrow.Table, key: str) -> Values:
 
 class EpisodeRows(NamedTuple):
     row_indices: list[int]  # Each frame's row within the episode's row groups.
+    frame_indices: Values
     columns: dict[str, Values]  # [frame, value]
 
     def get_times(self, fps: float) -> Values:
-        timestamps = self.columns.get("timestamp")
-        return np.arange(len(self.row_indices)) / fps if timestamps is None else timestamps[:, 0]
+        return self.columns["timestamp"][:, 0] if "timestamp" in self.columns else self.frame_indices / fps
 
 
 def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
@@ -114,16 +114,20 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
                 f"expected {location.frame_count} as in the metadata"
             )
         table = pyarrow.Table.from_batches(batches)
+        frame_indices = rows.astype(np.float64)
         if "frame_index" in table.column_names:
-            frame_indices = _convert_column(table, "frame_index")[rows, 0]
-            if 1 < (distinct_count := len(np.unique(frame_indices))) < len(rows):
-                raise LogError(
-                    f"{path}: episode {location.episode_index} has {distinct_count} distinct values of frame_index, "
-                    f"expected {len(rows)}"
-                )
-            rows = rows[np.argsort(frame_indices, kind="stable")]
+            stored_indices = _convert_column(table, "frame_index")[rows, 0]
+            if len(np.unique(stored_indices)) > 1:  # A constant is a converter's placeholder.
+                rows = np.argsort(stored_indices)
+                frame_indices = stored_indices[rows]
+        if (distinct_count := 1 + int((np.diff(frame_indices) > 0).sum())) < len(rows):
+            raise LogError(
+                f"{path}: episode {location.episode_index} has {distinct_count} distinct values of frame_index, "
+                f"expected {len(rows)}"
+            )
         keys = [*keys, "timestamp"] if "timestamp" in table.column_names else keys
-        return EpisodeRows([row_indices[row] for row in rows], {key: _convert_column(table, key)[rows] for key in keys})
+        columns = {key: _convert_column(table, key)[rows] for key in keys}
+        return EpisodeRows([row_indices[row] for row in rows], frame_indices, columns)
 
 
 def lacks_presentation_times(container: av.container.InputContainer) -> bool:

@@ -1,7 +1,6 @@
 """The interface between the index and the reader of each log format."""
 
 import errno
-import sqlite3
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -129,7 +128,8 @@ def _is_system_error(error: Exception) -> bool:
     if isinstance(error, OSError) and error.errno is not None:
         return error.errno != errno.ENOENT
     # h5py also raises KeyError and RuntimeError for a failed system call.
-    return isinstance(error, MemoryError | sqlite3.OperationalError) or "errno = " in str(error)
+    is_sqlite_error = type(error).__name__ in ("IOError", "CantOpenError", "BusyError")  # apsw is optional.
+    return isinstance(error, MemoryError) or is_sqlite_error or "errno = " in str(error)
 
 
 def is_transient_error(error: LogError) -> bool:

@@ -9,8 +9,6 @@ from coframe.datasets.reader import Values
 
 STEP_TOLERANCE = 0.101  # A step may be a tenth longer or shorter than the pool's.
 _GAP_RATIO = 1.5  # A longer interval, relative to its neighbors, has lost a frame.
-_MAX_BURST_PERIODS = 0.1  # The longest interval between frames that are logged together.
-_MIN_BURST_SIZE = 3  # Jitter alone can give two frames nearly one time.
 
 
 class Step(NamedTuple):
@@ -42,20 +40,11 @@ def _measure_local_periods(times: Values, period: float) -> Values:
     return np.where(intervals > _GAP_RATIO * neighbors, neighbors.clip(max=period), period)
 
 
-def _resolve_burst_ends(times: Values, ends: NDArray[np.intp], stride: int, period: float) -> NDArray[np.intp]:
-    """Times do not identify a frame of a burst, so a step that starts or ends in one has `stride` frames, or is -1."""
-    bursts = np.cumsum(np.diff(times, prepend=-np.inf) >= _MAX_BURST_PERIODS * period)
-    is_in_burst, counted_ends = np.bincount(bursts)[bursts] >= _MIN_BURST_SIZE, np.arange(len(times)) + stride
-    is_in_end_burst = np.pad(bursts, (0, stride))[counted_ends] == bursts[ends]
-    return np.where(is_in_burst | is_in_burst[ends], np.where(is_in_end_burst, counted_ends, -1), ends)
-
-
 def find_step_ends(times: Values, stride: int, period: float) -> NDArray[np.intp]:
     """Return for each frame the frame that is one step later in time, or -1 if the recorder lost that frame."""
     targets = times + stride * period
     after = np.searchsorted(times, targets).clip(max=len(times) - 1)
     ends = np.where(targets - times[after - 1] < np.abs(times[after] - targets), after - 1, after)
-    ends = _resolve_burst_ends(times, ends, stride, period)
     # `period` is the episode's mean. Where the rate is higher, half of it would reach across a lost frame.
     tolerances = np.maximum(_measure_local_periods(times, period)[after] / 2, STEP_TOLERANCE * stride * period)
     is_on_time = np.abs(times[ends] - targets) <= tolerances

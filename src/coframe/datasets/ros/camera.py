@@ -1,7 +1,7 @@
 """RGB frames from raw images, compressed images and video packets."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import product
 from typing import Any
@@ -10,7 +10,9 @@ import av
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import choose_assumption, format_image_layout
 from coframe.datasets.images import convert_to_rgb, decode_image
+from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import ChoiceError, Frame, FrameHandler, attribute_errors
 from coframe.datasets.ros.bag import Topic
 from coframe.datasets.ros.container import Times
@@ -23,7 +25,6 @@ _INTERLEAVED_ENCODING = re.compile(r"(rgba?|bgra?|mono(?=8)|bayer_(?:rggb|bggr|g
 # image_transport's subscribers disagree on "compressed rgb8"; see journal/dependency-review.md.
 _UNSETTLED_ORDER = re.compile(r"compressed rgb|^8uc[34]")
 _ALIGNMENTS = (2, 4, 8, 16, 32, 64, 128)
-_MIN_BOUNDARY_RATIO = 4  # The row difference at a chroma plane's start, relative to the largest within the plane.
 _MAX_UNSET_CHROMA = 16
 _YUV_FORMATS = {"uyvy": "uyvy422", "yuyv": "yuyv422", "nv12": "nv12", "nv21": "nv21"}
 
@@ -37,92 +38,90 @@ def _convert_bayer(mosaic: NDArray[np.uint8], pattern: str) -> Frame:
     return cells.repeat(2, axis=0).repeat(2, axis=1)
 
 
-def _split_rows(data: bytes, height: int, row_size: int, step: int) -> NDArray[np.uint8]:
+class LayoutError(ValueError):
+    """An image's size fits several layouts of padding. `alternatives` has the assumption that selects each."""
+
+    def __init__(self, size: int, alternatives: Sequence[str]) -> None:
+        super().__init__(
+            f"an image of {size} bytes fits the layouts {', '.join(alternatives)}, expected one in `assume`"
+        )
+        self.alternatives = tuple(alternatives)
+
+
+def _choose_layout(size: int, layouts: set[tuple[int, int]], assumptions: Sequence[str]) -> tuple[int, int]:
+    """Each of `layouts` has the row size and the row count of the first plane, with their padding."""
+    by_name = {format_image_layout(*layout): layout for layout in sorted(layouts)}
+    if name := choose_assumption(assumptions if len(layouts) > 1 else [*by_name], *by_name):
+        return by_name[name]
+    raise LayoutError(size, [*by_name])
+
+
+def _split_rows(data: bytes, height: int, row_size: int, step: int, assumptions: Sequence[str]) -> NDArray[np.uint8]:
     """Return [height, row_size]. Drivers pad the rows, the height or both, and `step` can omit the rows' padding."""
-    pixels, step = np.frombuffer(data, np.uint8), max(step, row_size)
+    step = max(step, row_size)
     strides = {len(data) // height} if len(data) % height == 0 and len(data) >= height * row_size else set()
     if len(data) > height * step:
         aligned_steps = (step + -step % (size * alignment) for size, alignment in product((1, 3), _ALIGNMENTS))
         strides.update(item for item in (step, *aligned_steps) if len(data) % item == 0 and len(data) >= height * item)
     if not strides:
         raise ValueError(f"the image has {len(data)} bytes, expected height {height} times step {step}")
-    candidates = [pixels[: height * stride].reshape(height, stride)[:, :row_size] for stride in sorted(strides)]
-    if len(candidates) == 1:
-        return candidates[0]
-    # A wrong stride shears the image. Rows two apart have equal Bayer filters.
-    return min(candidates, key=lambda rows: int(np.abs(rows[2:].astype(np.int16) - rows[:-2]).sum()))
+    stride, _ = _choose_layout(len(data), {(item, len(data) // item) for item in strides}, assumptions)
+    return np.frombuffer(data, np.uint8).reshape(-1, stride)[:height, :row_size]
 
 
-def _find_chroma_start(rows: NDArray[np.uint8], height: int) -> int:
+def _list_luma_heights(row_count: int, height: int) -> set[int]:
     """Publishers disagree on whether `height` includes the rows of the chroma plane. Each plane can be padded."""
-    row_count, chroma_height = len(rows), (height + 1) // 2
+    if row_count in (height, height + (height + 1) // 2):
+        return {row_count * 2 // 3}
     luma_heights, chroma_heights = (
-        {size + -size % alignment for alignment in (1, *_ALIGNMENTS)} for size in (height, chroma_height)
+        {size + -size % alignment for alignment in (1, *_ALIGNMENTS)} for size in (height, (height + 1) // 2)
     )
-    if row_count <= height + chroma_height:
-        return row_count * 2 // 3
-    starts = [start for start in luma_heights if row_count - start in chroma_heights or 3 * start == 2 * row_count]
-    # No color has U = V = 0, so such a row is padding.
-    starts = [start for start in starts if rows[start : start + chroma_height].any(axis=1).all()] or starts
-
-    def has_uniform_padding(start: int) -> bool:
-        """Drivers fill the padding with one value, or repeat the plane's last row."""
-        return all((padding == padding[:1]).all() for padding in (rows[height:start], rows[start + chroma_height :]))
-
-    def is_plane_boundary(start: int) -> bool:
-        """A decoder's padding is not uniform, and the last chroma rows of a gray image are."""
-        differences = np.abs(np.diff(rows[start - 1 : start + chroma_height].astype(np.int16), axis=0)).sum(axis=1)
-        return bool(differences[0] > _MIN_BOUNDARY_RATIO * differences[1:].max(initial=0))
-
-    if len(starts) > 1:
-        starts = [start for start in starts if has_uniform_padding(start) or is_plane_boundary(start)] or starts
-    if row_count * 2 / 3 in starts:
-        return row_count * 2 // 3
-    if len(starts) != 1:
-        raise ValueError(f"the image has {row_count} rows, expected one layout of aligned planes for height {height}")
-    return starts[0]
+    if fitting := {item for item in luma_heights if row_count - item in chroma_heights or 3 * item == 2 * row_count}:
+        return fitting
+    raise ValueError(f"the image has {row_count} rows, expected a layout of aligned planes for height {height}")
 
 
-def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int) -> Frame:
+def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int, assumptions: Sequence[str]) -> Frame:
     is_planar = encoding.startswith("nv")
     row_size = width if is_planar else 2 * width
     if is_planar:
         if len(data) % (step := max(step, row_size)) or len(data) < height * step:
             raise ValueError(f"the image has {len(data)} bytes, expected at least {height} whole rows of step {step}")
         rows = np.frombuffer(data, np.uint8).reshape(-1, step)[:, :row_size]
-        chroma_start = _find_chroma_start(rows, height)
+        layouts = {(step, luma_height) for luma_height in _list_luma_heights(len(rows), height)}
+        _, chroma_start = _choose_layout(len(data), layouts, assumptions)
         height = min(height, chroma_start)
         planes = [rows[:height], rows[chroma_start : chroma_start + (height + 1) // 2]]
     else:
-        planes = [_split_rows(data, height, row_size, step)]
+        planes = [_split_rows(data, height, row_size, step, assumptions)]
     frame = av.VideoFrame(width, height, _YUV_FORMATS[encoding])
     for plane, plane_rows in zip(frame.planes, planes, strict=True):
         plane.update(np.pad(plane_rows, ((0, 0), (0, plane.line_size - row_size))).tobytes())
     return np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
 
 
-def convert_raw_image(fields: dict[str, Any]) -> Frame:
+def convert_raw_image(fields: dict[str, Any], assumptions: Sequence[str] = ()) -> Frame:
     data, height, width, step = get_data(fields), fields["height"], fields["width"], fields.get("step", 0)
     encoding = _ALIASES.get(fields["encoding"].lower(), fields["encoding"].lower())
     if encoding in _YUV_FORMATS:
-        return _convert_yuv(data, encoding, height, width, step)
+        return _convert_yuv(data, encoding, height, width, step, assumptions)
     if not (match := _INTERLEAVED_ENCODING.fullmatch(encoding)):
         raise ValueError(
             f"the encoding is {fields['encoding']!r}, expected RGB, BGR, Bayer, YUV 4:2:2, NV12, NV21 or 8-bit gray"
         )
     layout, sample_size = match[1], int(match[2]) // 8
     channel_count = len(layout) if layout.startswith(("rgb", "bgr")) else 1
-    rows = _split_rows(data, height, width * channel_count * sample_size, step)
+    rows = _split_rows(data, height, width * channel_count * sample_size, step, assumptions)
     pixels = rows.reshape(height, width, channel_count, sample_size)[..., 0 if fields.get("is_bigendian") else -1]
     if layout.startswith("bayer"):
         return _convert_bayer(pixels[..., 0], layout[-4:])
     return convert_to_rgb(pixels)[..., :: -1 if layout.startswith("bgr") else 1]
 
 
-def convert_image(fields: dict[str, Any]) -> Frame:
+def convert_image(fields: dict[str, Any], assumptions: Sequence[str]) -> Frame:
     """Convert a sensor_msgs or Foxglove image, raw or compressed."""
     if "encoding" in fields:
-        return convert_raw_image(fields)
+        return convert_raw_image(fields, assumptions)
     frame = decode_image(get_data(fields))
     # image_transport compresses a Bayer mosaic as a gray image, and names the original encoding before a semicolon.
     if (match := re.match(r"bayer_([rgb]{4})8;", fields.get("format", ""))) and (frame[..., 0] == frame[..., 1]).all():
@@ -162,24 +161,34 @@ class Camera:
     video: Video | None  # None if each message is a whole image.
     swaps_red_blue: bool
     description: str  # The first message's format or encoding, in lowercase.
+    assumptions: tuple[str, ...] = ()
+    possible_layouts: tuple[str, ...] = ()  # Of the first image, if `assumptions` selects none of several.
 
     @property
     def has_unsettled_order(self) -> bool:
         return self.video is None and bool(_UNSETTLED_ORDER.search(self.description))
 
     @classmethod
-    def from_topic(cls, topic: Topic, times: Times, swap_red_blue: bool | None) -> "Camera":
+    def from_topic(cls, topic: Topic, times: Times, options: LogOptions) -> "Camera":
         message = next(topic.iterate_messages(int(times[0]), int(times[-1])))
         fields = get_fields(message.decode())
         description = str(fields.get("format") or fields.get("encoding")).lower()
         if codec := find_codec(fields):
             return cls(topic, Video.from_topic(topic, times, codec), False, description)
-        if swap_red_blue is None and "compressed rgb" in description:
+        if options.swap_red_blue is None and "compressed rgb" in description:
             raise ChoiceError(
                 f"{message.path}: {topic.name} has the format {description!r}, in which some publishers store red and "
                 "blue swapped; compare `coframe data preview --swap-red-blue true` with false, and set `swap_red_blue`"
             )
-        return cls(topic, None, bool(swap_red_blue and _UNSETTLED_ORDER.search(description)), description)
+        swaps_red_blue, layouts = (
+            bool(options.swap_red_blue and _UNSETTLED_ORDER.search(description)),
+            tuple[str, ...](),
+        )
+        try:
+            convert_raw_image(fields, options.assume)
+        except (ValueError, KeyError, ArithmeticError) as error:  # Each clip reports any other error.
+            layouts = error.alternatives if isinstance(error, LayoutError) else ()
+        return cls(topic, None, swaps_red_blue, description, options.assume, layouts)
 
     def read_frames(self, times: Times, on_frame: FrameHandler) -> None:
         """Call `on_frame` with the frame at each of the ascending `times`, which may repeat."""
@@ -201,5 +210,5 @@ class Camera:
         for message in self.topic.iterate_messages(int(times[0]), int(times[-1])):
             if message.time in selected_times:
                 with attribute_errors(f"{message.path}: {self.topic.name}"):
-                    frame = convert_image(get_fields(message.decode()))
+                    frame = convert_image(get_fields(message.decode()), self.assumptions)
                 yield message.time, frame[..., ::-1] if self.swaps_red_blue else frame

@@ -1,181 +1,147 @@
-"""Finds the log times that a topic has twice, because the recorder's clock stepped back."""
+"""The capture times of a topic's messages: their stamps, mapped to the recorder's clock, or else their log times."""
 
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import count, pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import choose_assumption
 from coframe.datasets.reader import LogError
 from coframe.datasets.ros.bag import Topic
-from coframe.datasets.ros.container import Times, estimate_period
-from coframe.datasets.ros.decoding import get_fields
-from coframe.datasets.ros.video_scan import STAMP_FIELDS, get_stamp
+from coframe.datasets.ros.container import LOSS_PERIODS, Mask, Times, estimate_period
+from coframe.datasets.ros.decoding import get_capture_stamp, get_fields
 
-_MIN_SIGNAL_STEP_NS = 100_000_000  # Commands and states can be irregular, and have several publishers.
-_MIN_SURPLUS_COUNT = 0.9  # A step that reverses two messages adds more than one message to the topic's rate.
-_MAX_DESCENT_SHARE = 0.2
-_COMPARED_COPY_COUNT = 8
-_LOCAL_MESSAGE_COUNT = 16
-_MIN_LONG_STEP_COUNT = 3
-_MAX_BURST_PERIODS = 0.1  # The longest interval between messages that arrive together.
-_PHASE_MESSAGE_COUNT = 48  # On each side of a fall.
-_MIN_PHASE_MESSAGE_COUNT = 4
-_MIN_PAUSE_NS = 5_000_000_000  # Messages beyond a pause have another phase.
-_MIN_PHASE_STEP_PERIODS = 0.6
-_MIN_DOUBLED_RATE_COUNT = 6  # Two stretches that share more messages can fit one line of twice the rate.
-_MAX_PHASE_ERROR_PERIODS = 0.6
-_MAX_JITTER_PHASE_PERIODS = 0.3
-_NEGLIGIBLE_PERIODS = 0.05
-_MAX_JITTER_CORRELATION = 0.3
-_MAX_JITTER_DEVIATIONS = 4  # In median absolute deviations.
+CLOCK_ASSUMPTIONS = ("stamps_on_log_clock", "stamps_on_other_clock")
+MAX_SHARED_CLOCK_DELAY_NS = 2_000_000_000  # A stamp that is older, or in the future, is on another clock.
+_MAX_LATENCY_NS = 250_000_000  # Between these two, a lasting delay can be a latency or a clock's offset.
+_MAX_STALL_NS = 4_000_000_000  # A delay that lasts longer is not a stall of the recorder.
+_MAX_FULLY_READ_SIZE = 64 << 20
+_PROBE_INTERVAL_NS = 5_000_000_000
 
 
-def is_stored_unordered(times: Times) -> bool:
-    """Whether the order in the file, which `times` has, says nothing about the order of recording."""
-    descents = np.flatnonzero(np.diff(times) < 0)
-    if len(descents) > max(2, _MAX_DESCENT_SHARE * len(times)):
-        return True
-    if len(descents) != 1:
-        return False
-    # The file has every second message of a regular stream, and then the others.
-    order = np.argsort(times, kind="stable")
-    intervals, is_alternating = np.diff(times[order]), np.diff(order > descents[0]).all()
-    return bool(
-        is_alternating and intervals.all() and np.mean(np.abs(intervals / np.median(intervals) - 1) < 0.05) > 0.7
+class Delays(NamedTuple):
+    """From each of the ascending `log_times` on, a message was captured `values` nanoseconds before it was logged."""
+
+    log_times: Times
+    values: Times
+
+    @classmethod
+    def from_times(cls, log_times: Times, capture_times: Times) -> "Delays":
+        is_changed = np.diff(values := log_times - capture_times, prepend=-1) != 0
+        return cls(log_times[is_changed], values[is_changed])
+
+    def convert_times(self, log_times: Times) -> Times:
+        indices = np.searchsorted(self.log_times, log_times, side="right") - 1
+        return np.asarray(log_times - self.values[indices.clip(min=0)])
+
+
+class Timing(NamedTuple):
+    """Each array has one value for each message, in the order of the log times."""
+
+    times: Times  # Not after the log times.
+    queue_times: Times  # How much longer than its neighbors a stamped message waited for the recorder.
+    is_stamped: Mask  # The time comes from a stamp.
+    has_invalid_stamp: Mask  # The stamp is unset or repeated. The message gets the preceding delay.
+    has_unclear_clock: Mask  # One of CLOCK_ASSUMPTIONS is needed.
+    follows_hidden_loss: Mask  # The stamps, which are not usable as times, show a gap that the log times hide.
+
+
+class _StampSample:
+    """The stamps of the blocks that have been read. 0 is an unset stamp."""
+
+    def __init__(self, topic: Topic, log_times: Times) -> None:
+        self._topic, self._log_times = topic, log_times
+        self.stamps, self.is_read = np.zeros(len(log_times), np.int64), np.zeros(len(log_times), bool)
+
+    def read_stamps(self, indices: NDArray[np.intp]) -> None:
+        """Read the blocks that have the messages at the ascending `indices`."""
+        blocks, times = self._topic.blocks, self._log_times[indices[~self.is_read[indices]]]
+        is_needed = np.searchsorted(times, blocks["first_time"]) < np.searchsorted(times, blocks["last_time"], "right")
+        for block in blocks[is_needed]:
+            with suppress(LogError):  # Each clip that needs the block reports it.
+                for message in reversed(self._topic.read_block(block, count())):
+                    # Messages with one log time get the first one's stamp.
+                    same = slice(*self._log_times.searchsorted([message.time, message.time + 1]))
+                    self.stamps[same], self.is_read[same] = get_capture_stamp(get_fields(message.decode())), True
+
+    def are_advancing(self) -> bool:
+        """Whether the stamps measure anything. A constant, or a count of whole seconds, does not."""
+        stamps = self.stamps[(self.stamps > 0) & (np.diff(self._log_times, prepend=-1) > 0)]
+        return len(stamps) > 1 and bool(np.mean(np.diff(stamps) != 0) > 0.25)
+
+
+def _read_stamps(topic: Topic, log_times: Times, tolerance: float) -> tuple[Times, Mask] | None:
+    """Return each message's stamp and whether it is invalid, or None if the topic has no stamps.
+
+    Reading every image would take as long as training on it. A large topic is therefore read at intervals, where its
+    log times are irregular, and by bisection wherever the delay changes. Another message has the preceding delay.
+    """
+    sample, indices = _StampSample(topic, log_times), np.arange(len(log_times))
+    is_probe = np.diff(log_times // _PROBE_INTERVAL_NS, prepend=-1, append=-1) != 0
+    sample.read_stamps(indices[is_probe[1:] | is_probe[:-1]])
+    if not sample.are_advancing():
+        return None
+    is_irregular = np.pad(np.abs(np.diff(log_times) - estimate_period(log_times)) > tolerance, 1)
+    sample.read_stamps(
+        indices[is_irregular[1:] | is_irregular[:-1] | (topic.blocks["size"].sum() <= _MAX_FULLY_READ_SIZE)]
     )
-
-
-class _Rate(NamedTuple):
-    period: float
-    max_interval: float  # A longer interval is a pause or a lost message.
-
-
-def _estimate_rate(times: Times) -> _Rate | None:
-    """Return the rate by the intervals over which `times` rise, or None if there is none."""
-    differences = np.diff(times)
-    if not len(intervals := differences[differences > 0]):
+    for _ in range(len(log_times).bit_length()):
+        known = indices[sample.is_read]
+        is_changed = np.abs(np.diff((log_times - sample.stamps)[known])) > tolerance
+        sample.read_stamps((known[:-1] + np.diff(known) // 2)[is_changed])
+    if not sample.are_advancing():
         return None
-    return _Rate(estimate_period(np.append(0, np.cumsum(intervals))), 1.5 * float(np.quantile(intervals, 0.75)))
+    is_valid = (sample.stamps > 0) & (np.diff(sample.stamps, prepend=0) != 0)
+    is_valid[0] |= 0 < sample.stamps[1] < LOSS_PERIODS * (log_times[1] - log_times[0])  # A clock can start at 0.
+    latest = np.maximum.accumulate(np.where(is_valid, indices, is_valid.argmax()))
+    return log_times - (log_times - sample.stamps)[latest], sample.is_read & ~is_valid
 
 
-def _estimate_local_rate(times: Times, sorted_times: Times, start: int) -> _Rate | None:
-    """Return the higher of the rates around the message `start` in file order, and before its time in sorted order."""
-    position = int(np.searchsorted(sorted_times, times[start]))
-    windows = [times[max(0, start - _LOCAL_MESSAGE_COUNT) : start + _LOCAL_MESSAGE_COUNT]]
-    if position >= _LOCAL_MESSAGE_COUNT:
-        windows.append(sorted_times[position - _LOCAL_MESSAGE_COUNT : position])
-    return min(filter(None, map(_estimate_rate, windows)), default=None)
+def compute_running_minimum(values: NDArray[np.number], window_size: int) -> NDArray[np.number]:
+    """Return the least of each value and the up to `window_size` - 1 that follow it."""
+    result, size = values.copy(), 1
+    while size < window_size:
+        shift = min(size, window_size - size)
+        result[:-shift] = np.minimum(result[:-shift], result[shift:])
+        size += shift
+    return result
 
 
-def _is_within_burst(times: Times, start: int, period: float) -> bool:
-    """Whether the time falls at `start` among messages that arrived together, as they do after a stall."""
-    is_short = np.abs(np.diff(times[max(0, start - 2) : start + 2])) < _MAX_BURST_PERIODS * period
-    return bool(times[start - 1] - times[start] < _MAX_BURST_PERIODS * period and is_short.sum() > 1)
+def _remove_peaks(delays: Times, window_size: int) -> Times:
+    """Return the morphological opening: a rise of the delay remains only if it lasts for `window_size` messages."""
+    minima = compute_running_minimum(delays, window_size)[: len(delays) - window_size + 1]
+    padded = np.pad(minima, (window_size - 1, 0), "edge")
+    return np.asarray(-compute_running_minimum(-padded, window_size), np.int64)
 
 
-def _count_surplus_messages(sorted_times: Times, start: int, stop: int, rate: _Rate) -> float:
-    """Return how many more messages than `rate` explains are from `start` to `stop`. Jitter and pauses add none."""
-    windows = (np.diff(sorted_times[max(0, start - radius) : stop + radius]) for radius in (2, 3, 4))
-    return min(float((1 - intervals[intervals <= rate.max_interval] / rate.period).sum()) for intervals in windows)
-
-
-def _has_surplus(sorted_times: Times, late_times: Times, rate: _Rate) -> bool:
-    margin = int(0.75 * rate.period)
-    first, last = np.searchsorted(sorted_times, [late_times[0] - margin, late_times[-1] + margin + 1]).tolist()
-    shared_count = min(len(late_times), last - first - len(late_times))
-    surplus_count = _count_surplus_messages(sorted_times, first, last, rate)
-    return shared_count > 0 and surplus_count >= max(_MIN_SURPLUS_COUNT, shared_count / 4)
-
-
-def _select_undelayed(times: Times, indices: NDArray[np.intp], start: int) -> NDArray[np.intp]:
-    """Return `indices` without the messages that a stall delayed beyond the jitter on their side of `start`."""
-    lag = min(_LOCAL_MESSAGE_COUNT // 2, len(indices) // 2)
-    period = float(np.median((times[indices[lag:]] - times[indices[:-lag]]) / (indices[lag:] - indices[:-lag])))
-    delays = times[indices] - times[start] - period * (indices - start)
-    for is_on_side in (indices < start, indices >= start):
-        delays[is_on_side] -= np.median(delays[is_on_side])
-    max_delay = max(_MAX_JITTER_DEVIATIONS * float(np.median(np.abs(delays))), _NEGLIGIBLE_PERIODS * period)
-    return np.asarray(indices[delays <= max_delay])
-
-
-def _measure_phase_step(times: Times, start: int) -> float | None:
-    """Return by how many periods the messages from `start` on are earlier than the preceding ones predict.
-
-    Jitter hides a short step from the adjacent intervals, but not from a line through many messages. Returns None
-    if the sorted times do not scatter independently around such a line, as after a loss or a change of rate.
-    """
-    indices = np.arange(max(0, start - _PHASE_MESSAGE_COUNT), min(len(times), start + _PHASE_MESSAGE_COUNT))
-    runs = np.cumsum(np.diff(times[indices], prepend=times[indices[0]]) > _MIN_PAUSE_NS)
-    indices = indices[runs == runs[start - indices[0]]]
-    indices = indices[np.abs(indices - start + 0.5) > 2]  # Sorting mixes the two stretches here.
-    if min((indices < start).sum(), (indices >= start).sum()) < _MIN_PHASE_MESSAGE_COUNT:
-        return None
-    indices = _select_undelayed(times, indices, start)
-    design = np.stack([np.ones(len(indices)), indices - start, indices < start], axis=1)
-    offsets = (times[indices] - times[start]).astype(np.float64)
-    _, period, step = coefficients = np.linalg.lstsq(design, offsets, rcond=None)[0]
-    errors = offsets - design @ coefficients
-    is_correlated = errors[1:] @ errors[:-1] > _MAX_JITTER_CORRELATION * (errors @ errors)
-    if errors.std() >= (_NEGLIGIBLE_PERIODS if is_correlated else _MAX_PHASE_ERROR_PERIODS) * period:
-        return None
-    return float(step / period)
-
-
-def _are_copies(topic: Topic, times: Times) -> bool:
-    """Whether the messages at `times` repeat others, as latched ones do in each file of a split bag."""
-    try:
-        for time in np.unique(times[np.linspace(0, len(times) - 1, _COMPARED_COPY_COUNT).astype(int)]).tolist():
-            contents = [message.data for message in topic.iterate_messages(time, time)]
-            if len(contents) == 1 or len(set(contents)) > 1:
-                return False
-    except LogError:
-        return False
-    return True
-
-
-def _has_reversed_stamps(topic: Topic, earlier_time: int, later_time: int) -> bool:
-    """Whether the publisher's stamps or its ROS 1 `seq` order the messages at two log times the other way round."""
-
-    def read_stamps(time: int) -> list[int]:
-        [message] = topic.iterate_messages(time, time)
-        fields = get_fields(message.decode())
-        return [get_fields(fields.get("header")).get("seq", 0), *(get_stamp(fields, name) for name in STAMP_FIELDS)]
-
-    try:
-        return any(
-            0 < later < earlier for earlier, later in zip(*map(read_stamps, (earlier_time, later_time)), strict=True)
+def compute_timing(topic: Topic, log_times: Times, frame_period: float, accepted: Sequence[str]) -> Timing:
+    """`log_times` are ascending. Errors below a quarter of `frame_period` are tolerated."""
+    timing = Timing(log_times.copy(), np.zeros_like(log_times), *np.zeros((4, len(log_times)), bool))
+    if (result := _read_stamps(topic, log_times, frame_period / 4)) is None:
+        return timing
+    stamps, timing.has_invalid_stamp[:] = result
+    assumption, intervals = choose_assumption(accepted, *CLOCK_ASSUMPTIONS), np.diff(stamps)
+    stamp_period = estimate_period(np.unique(stamps))
+    jumps = np.flatnonzero(np.abs(intervals) > MAX_SHARED_CLOCK_DELAY_NS) + 1
+    for part in (slice(*bounds) for bounds in pairwise([0, *jumps.tolist(), len(stamps)])):
+        delays = log_times[part] - stamps[part]
+        window_size = max(1, min(int(_MAX_STALL_NS / max(stamp_period, 1)), len(delays) // 2))
+        floors = _remove_peaks(delays, window_size)
+        is_lasting = floors > _MAX_LATENCY_NS
+        is_other_clock = not 0 <= floors.min() <= MAX_SHARED_CLOCK_DELAY_NS or (
+            assumption == "stamps_on_other_clock" and is_lasting.any()
         )
-    except (LogError, ValueError):  # A message is unreadable, or shares its log time.
-        return False
-
-
-def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list[tuple[int, int]]:
-    """Return the first and last log time of each interval that two stretches share. `times` are in file order.
-
-    A message that is only written late fills its own gap, whereas a step back raises the rate of the sorted messages.
-    """
-    starts, topic_rate = np.flatnonzero(np.diff(times) < 0) + 1, _estimate_rate(times)
-    if not len(starts) or topic_rate is None or is_stored_unordered(times):
-        return []
-    sorted_times, intervals = np.sort(times), []
-    for start, stop in zip(starts.tolist(), [*starts[1:], len(times)], strict=True):
-        late_times = times[start : start + np.searchsorted(times[start:stop], times[start - 1], side="right")]
-        if not is_camera and (len(late_times) < 2 or times[start - 1] - times[start] < _MIN_SIGNAL_STEP_NS):
+        if not is_other_clock:
+            timing.times[part], timing.has_unclear_clock[part] = stamps[part], is_lasting & (assumption is None)
+        elif np.abs(floors[window_size:] - floors[:-window_size]).max(initial=0) <= frame_period / 2:
+            timing.times[part] = stamps[part] + floors
+        else:  # The clock has another rate, as a simulator's does, or one of the clocks was set.
+            stamp_steps = np.diff(stamps[part]) / max(stamp_period, 1)
+            log_steps = np.diff(log_times[part]) / max(estimate_period(log_times[part]), 1)
+            timing.follows_hidden_loss[part][1:] = (stamp_steps > LOSS_PERIODS) & (log_steps <= LOSS_PERIODS)
             continue
-        if is_camera and _has_reversed_stamps(topic, int(times[start]), int(times[start - 1])):
-            intervals.append((int(late_times[0]), int(times[start - 1])))
-            continue
-        rate = (_estimate_local_rate(times, sorted_times, start) if is_camera else None) or topic_rate
-        phase_step = _measure_phase_step(sorted_times, start) if is_camera else None
-        has_phase_step = phase_step is not None and phase_step > _MIN_PHASE_STEP_PERIODS
-        has_equal_phase = phase_step is not None and abs(phase_step) < _MAX_JITTER_PHASE_PERIODS
-        if has_equal_phase and len(late_times) < _MIN_DOUBLED_RATE_COUNT:
-            continue
-        if not has_phase_step and _is_within_burst(times, start, rate.period):
-            continue
-        # Bursts shorten a local period, so a fall of several periods is also judged by the whole topic's rate.
-        rates = (rate, topic_rate) if len(late_times) >= _MIN_LONG_STEP_COUNT else (rate,)
-        has_surplus = has_phase_step or any(_has_surplus(sorted_times, late_times, item) for item in rates)
-        if has_surplus and not _are_copies(topic, late_times):
-            intervals.append((int(late_times[0]), int(late_times[-1])))
-    return intervals
+        timing.is_stamped[part], timing.queue_times[part] = True, delays - floors
+    return timing

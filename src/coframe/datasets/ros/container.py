@@ -9,38 +9,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 Times = NDArray[np.int64]  # Log times in nanoseconds.
+Mask = NDArray[np.bool_]
 Blocks = NDArray[np.void]  # Of BLOCK_TYPE.
 
 # The times are those of one topic's messages. The container defines `start` and `stop`. `size` is uncompressed bytes.
 BLOCK_TYPE = np.dtype([(name, np.int64) for name in ("first_time", "last_time", "file", "start", "stop", "size")])
 UNCHUNKED_BLOCK_SIZE = 1 << 20
-_MAX_DRAIN_PERIODS = 0.75  # The longest interval between messages that a recorder takes from its queue.
-_MAX_DRAIN_NS = 1e9  # A longer run of short intervals is a higher frame rate, unless a stall explains it.
+LOSS_PERIODS = 1.5  # A longer interval between two messages means that one was lost.
+_MIN_CAMERA_PERIOD_NS = 4_000_000
+_MAX_BURST_GAPS_NS = 1_500_000_000, 10_000_000_000  # A longer interval is a pause; the second is for a shorter period.
+
+
+def estimate_burst_period(times: Times) -> float | None:
+    """Return the mean interval between `times` if most of the time passes between bursts."""
+    median = np.median(intervals := np.diff(times))
+    intervals = intervals[intervals <= max(median, _MAX_BURST_GAPS_NS[int(median < _MIN_CAMERA_PERIOD_NS)])]
+    if (mean := intervals.mean()) <= 2 * median:
+        return None
+    first, last = np.flatnonzero(intervals >= mean)[[0, -1]]  # Only whole bursts have the true mean.
+    return float(intervals[first:last].mean() if first < last else mean)
 
 
 def estimate_period(times: Times) -> float:
     """Return the mean interval between `times`, without the intervals in which frames were lost."""
-    intervals = np.diff(times)
-    if len(intervals) == 0:
+    if len(intervals := np.diff(times)) == 0:
         return 0.0
     # The upper quartile, unlike the median, is a whole period or more even if frames arrive in pairs.
-    return float(intervals[intervals <= 1.5 * np.quantile(intervals, 0.75)].mean())
-
-
-def estimate_capture_period(times: Times) -> float:
-    """Like `estimate_period`, but also without the short intervals in which a stalled recorder drains its queue."""
-    intervals = np.diff(times)
-    if len(intervals) == 0:
-        return 0.0
-    is_short = intervals < _MAX_DRAIN_PERIODS * (period := estimate_period(times))
-    # A run of short intervals is omitted with the long interval before it. An episode can also start after a stall.
-    run_starts = np.maximum.accumulate(np.where(is_short, -1, np.arange(len(intervals))))
-    is_regular = (run_starts >= 0) & (intervals[run_starts] <= 1.5 * np.quantile(intervals, 0.75))
-    run_durations = np.bincount(run_starts + 1, weights=intervals * is_short)[run_starts + 1]
-    # A queue cannot gain more time than its stall lost.
-    gained_times = np.bincount(run_starts + 1, weights=(period - intervals) * is_short)[run_starts + 1]
-    is_queue = (run_durations <= _MAX_DRAIN_NS) | ((run_starts >= 0) & (gained_times <= intervals[run_starts]))
-    return float(intervals[is_regular | (is_short & ~is_queue)].mean())
+    is_regular = intervals <= LOSS_PERIODS * np.quantile(intervals, 0.75)
+    return estimate_burst_period(times) or float(intervals[is_regular].mean())
 
 
 class Channel(NamedTuple):

@@ -82,6 +82,27 @@ def get_data(fields: dict[str, Any]) -> bytes:
     return base64.b64decode(fields["data"]) if isinstance(fields["data"], str) else bytes(fields["data"])
 
 
+def get_stamp(fields: dict[str, Any], stamp_field: str) -> int:
+    """Return the encoder's `pts`, or the time in `header`, `timestamp` or `stamp` in nanoseconds. 0 is unset."""
+    if not isinstance(stamp := fields.get(stamp_field), int):
+        parts = get_fields(get_fields(stamp).get("stamp", stamp))
+        seconds, nanoseconds = (
+            next((parts[name] for name in names if isinstance(parts.get(name), int)), 0)
+            for names in (("sec", "secs"), ("nanosec", "nsec", "nsecs"))
+        )
+        stamp = seconds * 10**9 + nanoseconds
+    return int(stamp) if abs(stamp) < 1 << 62 else 0
+
+
+def get_capture_stamp(fields: dict[str, Any]) -> int:
+    return max(0, get_stamp(fields, "header") or get_stamp(fields, "timestamp") or get_stamp(fields, "stamp"))
+
+
+def get_sequence_number(fields: dict[str, Any]) -> int:
+    """Return the count of messages that a ROS 1 publisher has sent, or 0."""
+    return number if isinstance(number := get_fields(fields.get("header")).get("seq"), int) else 0
+
+
 def get_fields(message: Any) -> dict[str, Any]:
     """Return the fields of a decoded message, or none for a value that is not a message."""
     if isinstance(message, dict):

@@ -40,15 +40,18 @@ class NumericField(NamedTuple):
 
 def _find_element_names(fields: dict[str, Any]) -> list[str]:
     for key in _NAME_LIST_FIELDS:
-        if isinstance(names := fields.get(key), list) and names and all(isinstance(name, str) for name in names):
-            return names
+        if isinstance(names := fields.get(key), list) and any(isinstance(name, str) for name in names):
+            return [name if isinstance(name, str) else str(index) for index, name in enumerate(names)]
     if "layout" in fields:  # Publishers of a MultiArray sometimes list the joints as the labels of its dimensions.
         dimensions = [get_fields(item) for item in get_fields(fields["layout"]).get("dim", ())]
         names = [name.strip() for item in dimensions for name in item.get("label", "").split(",")]
         # The labels of a consistent shape, such as rows = 1 and cols = 2, name axes.
         is_shape = 1 < len(dimensions) == len(names) == math.prod(item.get("size") or 0 for item in dimensions)
-        if not is_shape and all(names) and len(set(names)) == len(names) == len(fields.get("data", ())):
-            return names
+        has_one_each = len(names) == len(fields.get("data", ()))
+        # Labels that list joints stay names if some are absent or repeated, so that the message is refused.
+        is_list = len(names) > len(dimensions) or (len(names) > 1 and all(item.get("size") == 1 for item in dimensions))
+        if not is_shape and any(names) and (has_one_each or is_list):
+            return [name or str(index) for index, name in enumerate(names)]
     return []
 
 
@@ -60,7 +63,7 @@ def _label_joint(name_parts: _Path, joint: str) -> str:
 
 def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[NumericField]:
     field = path[-1] if path else ""
-    if names and items and len(items) != len(names) and field in _JOINT_FIELDS:
+    if names and items and len(items) != len(names) and (field in _JOINT_FIELDS or field == "data"):
         problem = f"{'.'.join(path)} has {len(items)} values, expected one for each of {len(names)} names"
         # Any of the joints could be the one without a value, so an option that names a joint's value selects it.
         for index, number in enumerate(_visit_list(items, path, name_parts, ())):

@@ -1,12 +1,13 @@
 """The episodes of a bag: runs of frames during which every action and state column has a value in force."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import Ambiguity, choose_assumption
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.naming import (
     VectorKind,
@@ -33,18 +34,21 @@ from coframe.datasets.reader import (
 )
 from coframe.datasets.ros.bag import BagIndex, get_format, index_bag
 from coframe.datasets.ros.camera import Camera
-from coframe.datasets.ros.clock import find_repeated_intervals, is_stored_unordered
-from coframe.datasets.ros.container import Channel, Times, estimate_capture_period, estimate_period
+from coframe.datasets.ros.clock import CLOCK_ASSUMPTIONS, Delays, compute_timing
+from coframe.datasets.ros.container import Channel, Mask, Times, estimate_period
+from coframe.datasets.ros.frame_times import BURSTS, UNCLEAR_CLOCK, time_frames
+from coframe.datasets.ros.irregular_times import BURST_ASSUMPTIONS, find_falls, measure_queue_times
 from coframe.datasets.ros.signals import Signal, choose_timeout, find_expired_frames, survey_topic
 from coframe.datasets.ros.topics import is_camera, is_command, is_joint_state
 
 _NS_PER_MS = 10**6
+_MIN_RATE_FRAME_COUNT = 6  # In a shorter episode, a lost frame would pass for a lower rate.
 _ColumnIndices = frozenset[tuple[str, int]]  # See `Recording.incomplete_columns`.
 
 
 @dataclass(frozen=True)
 class _Reader(BagReader):
-    """An episode's location is the log times [camera, frame]. The first camera's times are the episode's clock."""
+    """An episode's location has a row of log times for each camera, and then the first camera's capture times."""
 
     path: Path
     cameras: list[Camera]
@@ -52,7 +56,7 @@ class _Reader(BagReader):
     states: list[Signal]
 
     def read_vectors(self, location: Times, frames: range) -> Vectors:
-        boundaries = location[0, frames.start : frames.stop + 1]
+        boundaries = location[-1, frames.start : frames.stop + 1]
         times = boundaries[: len(frames)]
         with attribute_errors(self.path):
             actions = np.hstack([signal.average_values(boundaries)[: len(frames)] for signal in self.actions])
@@ -61,8 +65,8 @@ class _Reader(BagReader):
 
     def describe_version(self, location: Times) -> object:
         topics = [camera.topic for camera in self.cameras] + [signal.topic for signal in self.actions + self.states]
-        paths = sorted({path for topic in topics for path in topic.list_paths(location[0, 0], location[0, -1])})
-        return describe_files(paths), location[:, [0, -1]].tolist()
+        paths = sorted({path for topic in topics for path in topic.list_paths(location.min(), location.max())})
+        return describe_files(paths), location[:-1, [0, -1]].tolist()
 
     def get_log_times(self, location: Times) -> tuple[Times, Times]:
         blocks = self.cameras[0].topic.blocks
@@ -84,9 +88,19 @@ class _Reader(BagReader):
 
 
 def _find_nearest(times: Times, targets: Times) -> Times:
+    """Return the index of the nearest of the ascending `times` to each target."""
     after = np.searchsorted(times, targets).clip(max=len(times) - 1)
     before = (after - 1).clip(min=0)
-    return times[np.where(targets - times[before] <= times[after] - targets, before, after)]
+    return np.where(targets - times[before] <= times[after] - targets, before, after)
+
+
+def _select_intervals(times: Times, first_times: Times | list[int], last_times: Times | list[int]) -> Mask:
+    """Return which of `times` are in one of the closed intervals."""
+    return np.searchsorted(np.sort(first_times), times, "right") > np.searchsorted(np.sort(last_times), times)
+
+
+def _get_bag_name(path: Path) -> str:
+    return Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
 
 
 class _EpisodeFinder:
@@ -97,19 +111,58 @@ class _EpisodeFinder:
     ) -> None:
         self._recording, self._bag, self._options = recording, bag, options
         self._optional_columns = optional_columns
-        self._times = np.unique(bag.times[recording.cameras[0]])
-        self._is_usable = np.ones(len(self._times), bool)
-        self._is_incomplete = np.zeros(len(self._times), bool)
-        repeated_count = len(bag.times[recording.cameras[0]]) - len(self._times)
-        self._count_dropped(repeated_count, "an earlier frame has the same log time")
+        self._signal_times: dict[str, Times] = {}
+        self.cameras = [Camera.from_topic(bag.topics[name], bag.times[name], options) for name in recording.cameras]
+        frames = [time_frames(recording, camera, bag, options) for camera in self.cameras]
+        self._frames, self._times = frames[0], frames[0].times
+        self.period = estimate_period(self._times)
+        self._is_usable, self._is_incomplete = np.ones(len(self._times), bool), np.zeros(len(self._times), bool)
+        rows = []
+        for camera, item in zip(self.cameras, frames, strict=True):  # Each camera contributes its nearest frame.
+            name, indices = camera.topic.name, _find_nearest(item.times, self._times)
+            tolerance = min(0.75 * max(self.period, estimate_period(item.times)), options.maximum_gap_ms * _NS_PER_MS)
+            self.drop_frames(
+                np.abs(item.times[indices] - self._times) > tolerance, f"{name} has no frame at the same time"
+            )
+            self.drop_frames(item.is_damaged[indices], f"{name} lost a message, and has had no keyframe since")
+            for is_ambiguous, evidence, alternatives in item.ambiguities:
+                self._leave_out_frames(is_ambiguous[indices], f"{name} {evidence}", alternatives)
+            rows.append(item.log_times[indices])
+        self._location = np.stack([*rows, self._times])
 
-    def _count_dropped(self, frame_count: int, cause: str) -> None:
-        if frame_count:
-            self._recording.dropped_frames[cause] += frame_count
-
-    def drop_frames(self, is_dropped: NDArray[np.bool_] | bool, cause: str) -> None:
-        self._count_dropped(int((self._is_usable & is_dropped).sum()), cause)
+    def drop_frames(self, is_dropped: Mask | bool, cause: str) -> None:
+        self._recording.dropped_frames += Counter({cause: int((self._is_usable & is_dropped).sum())})
         self._is_usable &= np.logical_not(is_dropped)
+
+    def _leave_out_frames(self, is_ambiguous: Mask, evidence: str, alternatives: tuple[str, ...]) -> None:
+        if (frame_count := int(is_ambiguous.sum())) and not choose_assumption(self._options.assume, *alternatives):
+            path, first_time = self._recording.path, self._frames.log_times[is_ambiguous.argmax()]
+            message = f"{path}: {evidence}; the first such frame has the log time {first_time} ns"
+            self._recording.ambiguous.append(Ambiguity(_get_bag_name(path), message, frame_count, alternatives))
+            self.drop_frames(is_ambiguous, "they are ambiguous")
+
+    def _time_signal(self, name: str) -> Delays:
+        """Find the capture times of an action or state topic, and leave out the frames at which they are unclear."""
+        log_times, frames, period = self._bag.times[name], self._frames, int(self.period)
+        timing = compute_timing(self._bag.topics[name], log_times, period, self._options.assume)
+        times, is_unclear = timing.times, timing.has_unclear_clock
+        next_times = np.append(log_times[1:], np.iinfo(np.int64).max)
+        is_affected = _select_intervals(self._times, times[is_unclear] - period, next_times[is_unclear])
+        self._leave_out_frames(is_affected, f"{name} {UNCLEAR_CLOCK}", CLOCK_ASSUMPTIONS)
+        # Commands are often irregular by themselves, so a burst counts only if the recorder also delayed a frame.
+        is_queued = _select_intervals(log_times, frames.late_log_times - period, frames.late_log_times + period)
+        is_queued &= ~timing.is_stamped | timing.has_invalid_stamp
+        is_queued |= timing.is_stamped & (next_times == log_times)  # They share one delay when they are read.
+        waits = is_queued * measure_queue_times(log_times, timing.is_stamped, period) if is_queued.any() else 0 * times
+        # A burst's messages can be from any time after the last message that did not wait.
+        first_times = np.minimum(times - waits, np.append(0, log_times[:-1]))[waits > 0]
+        is_affected = _select_intervals(self._times, first_times - period + 1, log_times[waits > 0] - 1)
+        self._leave_out_frames(is_affected, f"{name} {BURSTS}", BURST_ASSUMPTIONS)
+        if "evenly_spaced_bursts" in self._options.assume:
+            times = np.where(waits > 0, log_times - waits, times)
+        delays = Delays.from_times(log_times, times)
+        self._signal_times[name] = np.sort(delays.convert_times(log_times))
+        return delays
 
     def select_vector(self, kind: VectorKind, topics: Sequence[str]) -> tuple[Columns, list[Signal]]:
         """Find the columns of `topics`, and drop the frames at which one of them has no value in force."""
@@ -130,8 +183,11 @@ class _EpisodeFinder:
             fields = [field for field in survey.columns.values() if field.label in survey.start_times]
             stored_labels[name] = [field.label for field in fields]
             labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
-            start_times = tuple(survey.start_times[label] for label in labels)
-            signal = Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels, start_times)
+            delays = self._time_signal(name)
+            start_times = tuple(
+                delays.convert_times(np.array([survey.start_times[label] for label in labels])).tolist()
+            )
+            signal = Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels, start_times, delays)
             self._drop_unset_frames(signal, sum(len(item.labels) for item in signals), survey.has_partial_messages)
             signals.append(signal)
         if topics and unmatched_paths:
@@ -145,20 +201,20 @@ class _EpisodeFinder:
             columns = columns._replace(stored_order=tuple(names[label] for label in stored_labels[topics[0]]))
         return columns, signals
 
-    def _find_expired_frames(self, message_times: Times) -> NDArray[np.bool_]:
+    def _find_expired_frames(self, message_times: Times) -> Mask:
         timeout_ms = self._options.command_timeout_ms
         if timeout := timeout_ms * _NS_PER_MS if timeout_ms else choose_timeout(message_times):
             return find_expired_frames(message_times, self._times, timeout)
         return np.zeros(len(self._times), bool)
 
-    def _exceeds_maximum_gap(self, is_unset: NDArray[np.bool_]) -> bool:
+    def _exceeds_maximum_gap(self, is_unset: Mask) -> bool:
         starts, stops = np.flatnonzero(np.diff(is_unset, prepend=False, append=False)).reshape(-1, 2).T
         return bool((self._times[stops - 1] - self._times[starts] > self._options.maximum_gap_ms * _NS_PER_MS).any())
 
     def _drop_unset_frames(self, signal: Signal, first_column_index: int, has_partial_messages: bool) -> None:
         """Drop the frames at which a column has no value in force. If it is optional, mark them as incomplete."""
 
-        def exclude_frames(is_unset: NDArray[np.bool_], is_optional: bool, cause: str) -> None:
+        def exclude_frames(is_unset: Mask, is_optional: bool, cause: str) -> None:
             self._is_incomplete |= is_unset
             self.drop_frames(is_unset & (not is_optional), cause)
 
@@ -173,7 +229,7 @@ class _EpisodeFinder:
                 self._recording.incomplete_columns.add(column)
         # An optional column's messages can make the topic a stream. Each other column then has its own timeout.
         is_optional = has_partial_messages and not self._optional_columns.isdisjoint(columns)
-        exclude_frames(self._find_expired_frames(self._bag.times[name]), is_optional, f"{name} {silence}")
+        exclude_frames(self._find_expired_frames(self._signal_times[name]), is_optional, f"{name} {silence}")
         if has_partial_messages:
             for column, (label, update_times) in zip(columns, signal.iterate_update_times(), strict=True):
                 is_unset = self._find_expired_frames(update_times)
@@ -181,55 +237,57 @@ class _EpisodeFinder:
                 if self._exceeds_maximum_gap(is_unset):
                     self._recording.incomplete_columns.add(column)
 
-    def _remove_duplicates(self, camera: Camera) -> None:
-        """Unlike a dropped frame, a duplicate does not end the episode."""
-        if camera.video is not None and (duplicates := list(camera.video.scan.duplicate_times)):
-            name = camera.topic.name
-            self._bag.times[name] = self._bag.times[name][~np.isin(self._bag.times[name], duplicates)]
-            if name == self._recording.cameras[0]:
-                is_kept = ~np.isin(self._times, duplicates)
-                self._count_dropped(int((self._is_usable & ~is_kept).sum()), f"{name} repeats an earlier message")
-                self._times, self._is_usable = self._times[is_kept], self._is_usable[is_kept]
+    def _check_log_order(self) -> None:
+        """Leave out the frames around each fall of the log time in a file, where two stretches can be mixed."""
+        bag, cameras, period = self._bag, self._recording.cameras, int(self.period)
+        for name in sorted(bag.stored_times.keys() & {*cameras, *self._signal_times}):
+            falls = list(find_falls(bag.topics[name], bag.stored_times[name], 0 if name in cameras else period / 2))
+            first_times, last_times, is_step = np.array(falls, np.int64).reshape(-1, 3).T
+            stop_times = last_times
+            for times in (bag.times[signal] for signal in self._signal_times):
+                # A value from the wrong stretch would stay in force until the topic's next message.
+                starts, stops = np.searchsorted(times, [first_times, last_times + 1])
+                next_times = np.append(times, np.iinfo(np.int64).max)[stops] - 1
+                stop_times = np.maximum(stop_times, np.where(starts < stops, next_times, 0))
+            stepped, unclear = (
+                np.any(_select_intervals(self._location, first_times[mask] - period, stop_times[mask]), axis=0)
+                for mask in (is_step == 1, is_step == 0)
+            )
+            if is_step.any():
+                path, frame_count = self._recording.path, int(stepped.sum())
+                cause = (
+                    f"the log time steps back to {first_times[is_step == 1][0]} ns, which mixes {frame_count} frames"
+                )
+                self._recording.unreadable.append(EpisodeProblem(_get_bag_name(path), f"{path}: {name}: {cause}"))
+                self.drop_frames(stepped, "the log time steps back")
+            self._leave_out_frames(unclear, f"the log time of {name} falls", ("late_messages",))
 
-    def _pair_cameras(self) -> Times:
-        """Return the times [camera, frame]. Each further camera contributes its nearest frame."""
-        rows = [self._times]
-        for name in self._recording.cameras[1:]:
-            rows.append(_find_nearest(self._bag.times[name], self._times))
-            period = max(estimate_period(self._times), estimate_period(self._bag.times[name]))
-            tolerance = min(0.75 * period, self._options.maximum_gap_ms * _NS_PER_MS)
-            self.drop_frames(np.abs(rows[-1] - self._times) > tolerance, f"{name} has no frame at the same time")
-        return np.stack(rows)
-
-    def list_episode_times(self, cameras: Sequence[Camera]) -> list[Times]:
-        for camera in cameras:
-            self._remove_duplicates(camera)
-        camera_times = self._pair_cameras()
-        videos = {row: camera.video for row, camera in enumerate(cameras) if camera.video is not None}
-        for row, video in videos.items():
-            is_damaged = np.zeros(len(self._times), bool)
-            for interval in video.list_damaged_intervals(self._bag.times[video.topic.name]):
-                is_damaged[slice(*np.searchsorted(camera_times[row], interval))] = True
-            self.drop_frames(is_damaged, f"{video.topic.name} lost a message, and has had no keyframe since")
-        indices = np.flatnonzero(self._is_usable)
+    def list_locations(self) -> list[Times]:
+        self._check_log_order()
+        # The episode continues at a change of rate, because its parts alone may not fit the model's step.
+        indices, evidence = np.flatnonzero(self._is_usable), f"{self._recording.cameras[0]} changes its frame rate"
+        self._leave_out_frames(self._frames.is_rate_change & self._is_usable, evidence, ("no_loss_at_rate_change",))
+        videos = {row: camera.video for row, camera in enumerate(self.cameras) if camera.video is not None}
         is_boundary = (np.diff(indices) > 1) | (
             np.diff(self._times[indices]) > self._options.maximum_gap_ms * _NS_PER_MS
         )
         # Optional columns only add episodes. The others keep their frames and their numbers, and so their sides.
-        is_boundary |= np.diff(self._is_incomplete[indices])
-        episodes = []
-        for times in np.split(camera_times[:, indices], np.flatnonzero(is_boundary) + 1, axis=1):
+        is_boundary |= np.diff(self._is_incomplete[indices]) | self._frames.follows_hidden_loss[indices[1:]]
+        episodes, dropped_frames = [], Counter[str]()
+        for part in np.split(indices, np.flatnonzero(is_boundary) + 1):
+            times = self._location[:, part[self._is_usable[part]]]
             for row, video in videos.items():
                 if times.size:
                     start_time = video.find_first_decodable_time(int(times[row, 0]), int(times[row, -1]))
                     start = int(np.searchsorted(times[row], start_time))
-                    self._count_dropped(start, f"{video.topic.name} has had no keyframe in the episode")
+                    dropped_frames[f"{video.topic.name} has had no keyframe in the episode"] += start
                     times = times[:, start:]
             if times.shape[1] > 1:
                 episodes.append(times)
             else:
-                self._count_dropped(times.shape[1], "no usable frame is adjacent within `maximum_gap_ms`")
-        return sorted(episodes, key=lambda times: bool(self._is_incomplete[np.searchsorted(self._times, times[0, 0])]))
+                dropped_frames["no usable frame is adjacent within `maximum_gap_ms`"] += times.shape[1]
+        self._recording.dropped_frames += dropped_frames
+        return sorted(episodes, key=lambda times: bool(self._is_incomplete[np.searchsorted(self._times, times[-1, 0])]))
 
 
 def _choose_action_topics(recording: Recording, options: LogOptions, channels: Sequence[Channel]) -> tuple[str, ...]:
@@ -244,23 +302,6 @@ def _choose_action_topics(recording: Recording, options: LogOptions, channels: S
     return choose_keys(recording.path, "action", options.action, topics)
 
 
-def _find_clock_steps(bag: BagIndex, cameras: Sequence[str], signals: Sequence[str]) -> list[tuple[int, int]]:
-    """Return the intervals of log time in which the messages of two stretches of the recording are mixed."""
-    if cameras[0] in bag.stored_times and is_stored_unordered(bag.stored_times[cameras[0]]):
-        return []
-    intervals = []
-    for name in bag.stored_times.keys() & {*cameras, *signals}:
-        for first_time, last_time in find_repeated_intervals(bag.topics[name], bag.stored_times[name], name in cameras):
-            stop_time = last_time
-            for times in (bag.times[signal] for signal in signals):
-                # A value from the wrong stretch would stay in force until the topic's next message.
-                start, stop = np.searchsorted(times, [first_time, last_time + 1])
-                if start < stop and choose_timeout(times) is None:
-                    stop_time = max(stop_time, int(times[stop]) - 1 if stop < len(times) else np.iinfo(np.int64).max)
-            intervals.append((first_time, stop_time))
-    return sorted(intervals)
-
-
 def _index_episodes(
     recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool, optional_columns: _ColumnIndices
 ) -> None:
@@ -268,36 +309,25 @@ def _index_episodes(
     recording.available_cameras = [channel.topic for channel in channels if is_camera(channel)]
     recording.cameras = choose_cameras(path, options, recording.available_cameras, allow_any_camera)
     channels = [channel for channel in channels if not is_camera(channel)]
-    finder = _EpisodeFinder(recording, bag, options, optional_columns)
     try:
         action_topics = _choose_action_topics(recording, options, channels)
     except ChoiceError:
         raise
     except LogError as error:  # The file is intact: a parked robot receives no command.
         recording.notes.append(str(error))
-        finder.drop_frames(True, "the bag has no action message")
+        recording.dropped_frames["the bag has no action message"] += len(bag.times[recording.cameras[0]])
         return
     state_topics = choose_state_keys(path, options, [channel.topic for channel in channels])
+    finder = _EpisodeFinder(recording, bag, options, optional_columns)
     recording.actions, actions = finder.select_vector("action", action_topics)
     recording.states, states = finder.select_vector("state", state_topics)
-    cameras = [
-        Camera.from_topic(bag.topics[name], bag.times[name], options.swap_red_blue) for name in recording.cameras
-    ]
-    recording.reader, runs = _Reader(path, cameras, actions, states), finder.list_episode_times(cameras)
-    file_stem = Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
-    recording.uses_swap_red_blue = any(camera.has_unsettled_order for camera in cameras)
-    steps = _find_clock_steps(bag, recording.cameras, [*action_topics, *state_topics])
-    for index, times in enumerate(runs):
-        name = file_stem if len(runs) == 1 else f"{file_stem}:{index}"
-        if step_times := [first for first, last in steps if first <= times.max() and times.min() <= last]:
-            cause = f"the log time steps back to {step_times[0]} ns, so two stretches of messages have the same times"
-            recording.unreadable.append(EpisodeProblem(name, f"{path}: episode {name}: {cause}"))
-            continue
-        period_s = estimate_capture_period(times[0]) / 1e9
-        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], period_s, times))
-    if steps and not runs:
-        recording.unreadable.append(EpisodeProblem(file_stem, f"{path}: the log time steps back to {steps[0][0]} ns"))
-    elif not runs:
+    recording.reader, locations = _Reader(path, finder.cameras, actions, states), finder.list_locations()
+    recording.uses_swap_red_blue = any(camera.has_unsettled_order for camera in finder.cameras)
+    for index, times in enumerate(locations):
+        name = _get_bag_name(path) + ("" if len(locations) == 1 else f":{index}")
+        period = estimate_period(times[-1]) if times.shape[1] >= _MIN_RATE_FRAME_COUNT else finder.period
+        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], period / 1e9, times))
+    if not locations:
         recording.notes.append(f"{path} has no episode, because {' or '.join(recording.dropped_frames)}")
 
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from coframe.datasets.naming import VectorKind
 from coframe.datasets.reader import LogError, Values, attribute_errors
 from coframe.datasets.ros.bag import Message, Topic
+from coframe.datasets.ros.clock import Delays
 from coframe.datasets.ros.container import Times
 from coframe.datasets.ros.fields import NumericField, flatten_message, list_numeric_fields
 
@@ -132,6 +133,7 @@ class Signal:
     field_paths: tuple[str, ...]
     labels: tuple[str | int, ...]
     start_times: tuple[int, ...]  # Of each column. A read that starts earlier returns NaN for that column.
+    delays: Delays  # All times of a signal are capture times.
 
     def iterate_update_times(self) -> Iterator[tuple[str | int, Times]]:
         """Yield each label with the sorted times of the messages that set it. Decodes the whole topic."""
@@ -143,12 +145,15 @@ class Signal:
                 for field in group.fields:
                     parts[field.label].append(times)
         for label in self.labels:
-            yield label, np.sort(np.concatenate(parts[label]))
+            yield label, np.sort(self.delays.convert_times(np.concatenate(parts[label])))
 
     def _read_updates(self, first_time: int, last_time: int) -> tuple[Times, Values, NDArray[np.bool_]]:
         """Return each message's time, its values [message, column], and which of them it sets."""
         indices = {label: index for index, label in enumerate(self.labels)}
-        messages = list(self.topic.iterate_messages(first_time, last_time))
+        logged = list(self.topic.iterate_messages(first_time, last_time + int(self.delays.values.max())))
+        times = self.delays.convert_times(np.array([message.time for message in logged], np.int64))
+        order = [index for index in np.argsort(times, kind="stable") if first_time <= times[index] <= last_time]
+        messages = [logged[index] for index in order]
         values, is_set = np.zeros((len(messages), len(indices))), np.zeros((len(messages), len(indices)), bool)
         for fields, rows, group_values in _group_messages(messages, self.kind, self.field_paths):
             for (label, *_), column in zip(fields, group_values.T, strict=True):
@@ -159,13 +164,13 @@ class Signal:
                         f"{messages[rows[0]].path}: {self.topic.name} has a value for {label} after log time "
                         f"{first_time} ns, but not in the indexed messages; select columns with `{self.kind}_field`"
                     )
-        return np.array([message.time for message in messages], np.int64), values, is_set
+        return times[order], values, is_set
 
     def _read_steps(self, first_time: int, last_time: int) -> tuple[Times, Values]:
         """Return the times at which values change, from `first_time` on, and all columns' values from each."""
         has_started = np.array(self.start_times) <= first_time
         for start_time in self.topic.iterate_earlier_times(first_time, _INITIAL_LOOKBACK_NS):
-            _, earlier_values, was_set = self._read_updates(start_time, first_time)
+            _, earlier_values, was_set = self._read_updates(start_time - int(self.delays.values.max()), first_time)
             if was_set[:, has_started].any(axis=0).all():
                 break
         else:

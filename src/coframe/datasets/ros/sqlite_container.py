@@ -2,19 +2,22 @@
 
 import fcntl
 import os
-import sqlite3
 import struct
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
+
+import apsw
 
 from coframe.datasets.disk_cache import mark_read_uncacheable
 from coframe.datasets.reader import LogError
 from coframe.datasets.ros.container import BlockBuilder, Channel, ContainerIndex
 
 _FLOCK = struct.Struct("hhqqi0q")  # Linux's struct flock: type, whence, start, length, pid.
+_VFS_NAME = "coframe-read-only"
 _SHARED_LOCK_RANGE = 0x40000002, 510  # Start and length. A connection in WAL mode locks it until it closes.
 
 
@@ -26,10 +29,40 @@ def _is_open_in_other_process(path: Path) -> bool:
     return False
 
 
-def _open_database(path: Path, parameters: str) -> sqlite3.Connection:
-    database = sqlite3.connect(f"{path.absolute().as_uri()}?{parameters}", uri=True, check_same_thread=False)
-    # Without this, SQLite refuses every query on a file that is shorter than its header says.
-    database.execute("PRAGMA writable_schema = ON")
+def _is_cut_short(path: Path) -> bool:
+    with path.open("rb") as file:
+        header = file.read(32)
+    page_size, page_count = int.from_bytes(header[16:18]), int.from_bytes(header[28:32])
+    return path.stat().st_size < page_count * (1 << 16 if page_size == 1 else page_size)
+
+
+class _ReadOnlyVfs(apsw.VFS):
+    """Opens the database and its write-ahead log without write access or locks, and creates and deletes nothing."""
+
+    def __init__(self) -> None:
+        super().__init__(_VFS_NAME, "unix-none")
+
+    def xOpen(self, name: Any, flags: list[int]) -> apsw.VFSFile:  # noqa: N802 (SQLite's name)
+        # The file types are replaced too: SQLite calls fchmod and fchown on a write-ahead log.
+        read_flags = [apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_SUBJOURNAL, 0]
+        file = apsw.VFSFile("unix-none", name, read_flags)
+        flags[1] = read_flags[1]
+        return file
+
+    def xDelete(self, filename: str, syncdir: bool) -> None:  # noqa: N802
+        pass
+
+
+_VFS = _ReadOnlyVfs()  # Registered while it is referenced.
+
+
+def _open_database(path: Path, parameters: str) -> apsw.Connection:
+    uri = f"{path.absolute().as_uri()}?{parameters}"
+    database = apsw.Connection(uri, apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI)
+    database.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
+    # The first keeps the log's index in memory instead of a -shm file. Without the second, SQLite refuses every query
+    # on a file that is shorter than its header says.
+    database.execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA writable_schema = ON").fetchall()
     return database
 
 
@@ -38,16 +71,16 @@ class SqliteContainer:
 
     def __init__(self, path: Path) -> None:
         # An immutable database takes no lock and needs no writable directory, but ignores the write-ahead log.
-        self._path, self._database = path, _open_database(path, "mode=ro&immutable=1")
+        self._path, self._database = path, _open_database(path, "immutable=1")
         weakref.finalize(self, self._database.close)
-        self._lock = threading.Lock()
+        self._lock, self._is_cut = threading.Lock(), _is_cut_short(path) and not Path(f"{path}-wal").exists()
 
     @contextmanager
-    def _connect(self) -> Iterator[tuple[sqlite3.Connection, bool]]:
+    def _connect(self) -> Iterator[tuple[apsw.Connection, bool]]:
         """Yield a connection, and whether it ignores a write-ahead log.
 
-        Reading that log takes a shared lock, with which a recorder's close would not checkpoint it into the file.
-        It is therefore read only if no other process has the file open, as after a recorder was killed.
+        That log is read without a lock, and therefore only if no other process has the file open, as after a recorder
+        was killed.
         """
         wal_path = Path(f"{self._path}-wal")
         with self._lock:
@@ -55,7 +88,7 @@ class SqliteContainer:
             if is_recording or not wal_path.exists():
                 yield self._database, is_recording
                 return
-            with closing(_open_database(self._path, "mode=ro")) as database:
+            with closing(_open_database(self._path, f"vfs={_VFS_NAME}")) as database:
                 yield database, False
 
     def read_block(self, start: int, stop: int, channel_ids: Sequence[int]) -> Iterator[tuple[int, int, bytes]]:
@@ -64,7 +97,7 @@ class SqliteContainer:
             "FROM messages WHERE id >= ? AND id < ? ORDER BY id"
         )
         with self._connect() as (database, ignores_wal):
-            rows = database.execute(query, (*channel_ids, start, stop)).fetchall()
+            rows: list[Any] = database.execute(query, (*channel_ids, start, stop)).fetchall()
         # A concurrent checkpoint can also hide rows inside the range.
         if ignores_wal and [row[0] for row in rows] != list(range(start, stop)):
             raise LogError(
@@ -83,24 +116,28 @@ class SqliteContainer:
                 self._index_messages(database, index, ignores_wal)
         return index
 
-    def _index_messages(self, database: sqlite3.Connection, index: ContainerIndex, ignores_wal: bool) -> None:
+    def _index_messages(self, database: apsw.Connection, index: ContainerIndex, ignores_wal: bool) -> None:
         execute, definitions = database.execute, {}
         if execute("SELECT 1 FROM sqlite_master WHERE name = 'message_definitions'").fetchone():  # Since ROS 2 Iron.
             rows = execute("SELECT topic_type, encoding, encoded_message_definition FROM message_definitions")
             definitions = {type_name: (encoding, text.encode()) for type_name, encoding, text in rows}
         for topic_id, topic, type_name, encoding in execute("SELECT id, name, type, serialization_format FROM topics"):
             index.channels[topic_id] = Channel(topic, type_name, encoding, *definitions.get(type_name, ("", b"")))
-        builder, row_id, previous_id = BlockBuilder(index), 0, 0
+        # A row of a cut file can be listed although its data are absent, and `substr` reads them.
+        is_cut = self._is_cut
+        size_expression = "length(substr(data, 1))" if is_cut else "length(data)"
+        builder, pending = BlockBuilder(index), list[Any]()
         try:
-            for row_id, topic_id, time, size in execute(
-                "SELECT id, topic_id, timestamp, length(data) FROM messages ORDER BY id"
-            ):
-                if ignores_wal and row_id != previous_id + 1:
+            for row in execute(f"SELECT topic_id, timestamp, id, id + 1, {size_expression} FROM messages ORDER BY id"):
+                if ignores_wal and row[2] != (pending[3] if pending else 1):
                     break  # A concurrent checkpoint moved rows between pages, so the scan skips or repeats some.
-                builder.add_message(topic_id, time, row_id, row_id + 1, size)
-                previous_id = row_id
-        except sqlite3.DatabaseError as error:
-            if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
-                raise
-            index.truncation = f"it has no intact row after message {row_id:,}"
+                if pending:
+                    builder.add_message(*pending)
+                pending = list(row)
+        except apsw.CorruptError:
+            is_cut = True
+        if is_cut:  # SQLite fills a partial page with zeros, so the last row is omitted.
+            index.truncation = f"it has no intact row from message {pending[2] if pending else 1:,} on"
+        elif pending:
+            builder.add_message(*pending)
         builder.end_block()

@@ -1,6 +1,5 @@
 """Finds the duplicate and the lost messages of a video topic, from all of its stamps and packet headers."""
 
-import math
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterable
@@ -13,43 +12,33 @@ from xxhash import xxh3_64_intdigest
 
 from coframe.datasets.reader import Values
 from coframe.datasets.ros.av1 import OrderHints, has_sequence_header
-from coframe.datasets.ros.container import Times, estimate_period
-from coframe.datasets.ros.decoding import get_data, get_fields
+from coframe.datasets.ros.container import LOSS_PERIODS, Times, estimate_period
+from coframe.datasets.ros.decoding import get_data, get_sequence_number, get_stamp
 from coframe.datasets.ros.h264 import START_CODE, FrameNumbers
-from coframe.datasets.ros.vp9 import EntropyCheck
+from coframe.datasets.ros.vp9 import EntropyCheck, can_hide_loss
 
-STAMP_FIELDS = ("pts", "timestamp", "header")
-_LOSS_PERIODS = 1.5  # A longer interval between two stamps means that a message was lost.
+_STAMP_FIELDS = ("pts", "timestamp", "header")
 _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
 _MAX_FALLING_STAMP_SHARE = 0.1  # With B-frames, more of them fall.
-_MIN_REGULAR_GOP_COUNT = 3
-_MIN_FREQUENT_LOSS_COUNT = 2
 _RATE_TOLERANCE = 0.1  # Jitter alone changes a local period by less than this share.
 
 
 class VideoScan(NamedTuple):
     duplicate_times: frozenset[int]  # The log times at which every message repeats an earlier one.
     loss_times: frozenset[int]  # The log time of the first message after each loss.
+    hidden_loss_cause: str | None = None  # Why a loss can leave no trace.
 
 
 def choose_stamp_field(sample: Iterable[dict[str, Any]]) -> str | None:
     """Return the field that advances with the messages of `sample`, if there is one."""
     messages = list(sample)
-    for stamp_field in STAMP_FIELDS:
+    for stamp_field in _STAMP_FIELDS:
         distinct = dict.fromkeys((get_stamp(fields, stamp_field), get_data(fields)) for fields in messages)
         steps = np.diff([stamp for stamp, _ in distinct])
         if len(steps) and np.mean(steps > 0) >= 0.5 and np.mean(steps < 0) <= _MAX_FALLING_STAMP_SHARE:
             return stamp_field
     return None
-
-
-def get_stamp(fields: dict[str, Any], stamp_field: str) -> int:
-    """Return the encoder's `pts`, or the capture time in `header` or `timestamp`."""
-    if isinstance(value := fields.get(stamp_field), int):
-        return value
-    parts = get_fields(get_fields(value).get("stamp", value))
-    return int(parts.get("sec", 0)) * 10**9 + int(parts.get("nanosec", parts.get("nsec", 0)))
 
 
 def _is_keyframe(codec: str, data: bytes) -> bool:
@@ -64,7 +53,7 @@ def _is_keyframe(codec: str, data: bytes) -> bool:
 def _estimate_local_periods(intervals: Values) -> Values:
     """Return `estimate_period` of each run of consecutive intervals."""
     windows = sliding_window_view(intervals, min(_LOCAL_INTERVAL_COUNT, len(intervals)))
-    is_regular = windows <= _LOSS_PERIODS * np.quantile(windows, 0.75, axis=1, keepdims=True)
+    is_regular = windows <= LOSS_PERIODS * np.quantile(windows, 0.75, axis=1, keepdims=True)
     return np.asarray((windows * is_regular).sum(axis=1) / is_regular.sum(axis=1))
 
 
@@ -80,36 +69,12 @@ def _find_long_intervals(stamps: Times) -> tuple[NDArray[np.bool_], NDArray[np.b
         before, after = (
             periods[(positions + shift).clip(0, len(periods) - 1)] for shift in (-_LOCAL_INTERVAL_COUNT, 1)
         )
-        is_lost[indices + 1] = intervals > _LOSS_PERIODS * np.minimum(before, after)
-        is_slow[indices + 1] = intervals > _LOSS_PERIODS * np.quantile(periods, 0.1)
+        is_lost[indices + 1] = intervals > LOSS_PERIODS * np.minimum(before, after)
+        is_slow[indices + 1] = intervals > LOSS_PERIODS * np.quantile(periods, 0.1)
     return is_lost, is_slow
 
 
-def _can_be_decimated(stamps: Times, full_period: float, is_slow: NDArray[np.bool_]) -> bool:
-    """Whether losses, keyframes included, can have merged several GOPs into this one of the usual size.
-
-    Keeping one message in k leaves a GOP's size unchanged if k and that size are coprime.
-    """
-    if len(stamps) < 2 or not is_slow[1:].all():
-        return True
-    ratio = float(np.diff(stamps).mean()) / full_period
-    return abs(ratio - round(ratio)) < _RATE_TOLERANCE * ratio and math.gcd(round(ratio), len(stamps)) == 1
-
-
-def _find_masked_losses(stamps: Times, gops: NDArray[np.intp], is_lost: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Frequent losses inflate the local period, so a GOP with several is also judged by its shortest intervals."""
-    is_masked, intervals = np.zeros(len(stamps), bool), np.diff(stamps, prepend=stamps[0])
-    for gop in np.unique(gops[is_lost]):
-        start, stop = np.searchsorted(gops, [gop, gop + 1]).tolist()
-        window = slice(max(0, start - _LOCAL_INTERVAL_COUNT), stop + _LOCAL_INTERVAL_COUNT)
-        is_positive = intervals[window] > 0
-        if (is_lost[window] & is_positive).sum() >= _MIN_FREQUENT_LOSS_COUNT:
-            period = np.quantile(intervals[window][is_positive], 0.25)
-            is_masked[start:stop] = intervals[start:stop] > _LOSS_PERIODS * period
-    return is_masked
-
-
-def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def _find_losses(codec: str, stamps: Times, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """`flags` [message, 2] has whether each message is a keyframe, and whether its packet shows a gap."""
     (is_keyframe, has_gap), (is_lost, is_slow) = flags.T, _find_long_intervals(stamps)
     gops = np.cumsum(is_keyframe)
@@ -122,21 +87,8 @@ def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.
     # A lower rate looks like the loss of every second message, except that each GOP keeps its number of messages.
     sizes, is_slow_gop = np.bincount(gops), np.bincount(gops, (is_slow | is_lost) & ~is_keyframe) > 0
     full_rate_sizes = Counter(sizes[1:-1][~is_slow_gop[1:-1]].tolist())
-    [(usual_size, usual_count)] = full_rate_sizes.most_common(1) or [(0, 0)]
-    is_uncertain = sizes != usual_size
-    if codec == "vp9" and usual_size > 1:  # The decoders of HEVC and AV1 report a missing reference frame.
-        full_period = float(np.diff(stamps)[(~is_slow_gop[gops] & ~is_keyframe)[1:]].mean())
-        for gop in np.flatnonzero(is_slow_gop & ~is_uncertain):
-            messages = slice(*np.searchsorted(gops, [gop, gop + 1]))
-            is_uncertain[gop] = full_period <= 0 or _can_be_decimated(stamps[messages], full_period, is_slow[messages])
-    is_lost |= is_slow & is_uncertain[gops]
-    if codec == "vp9":
-        is_lost |= _find_masked_losses(stamps, gops, is_lost)
-    if codec == "vp9" and not has_stamps and usual_count >= max(_MIN_REGULAR_GOP_COUNT, 0.7 * full_rate_sizes.total()):
-        is_irregular = (sizes != usual_size) & ~is_slow_gop  # The packets of VP9 have no counter.
-        is_irregular[-1] &= sizes[-1] > usual_size
-        is_lost[1:] |= is_keyframe[:-1] & is_irregular[gops[:-1]]
-    return is_lost
+    [(usual_size, _)] = full_rate_sizes.most_common(1) or [(0, 0)]
+    return np.asarray(is_lost | (is_slow & (sizes != usual_size)[gops]))
 
 
 def _create_gap_detector(codec: str, parameter_sets: bytes) -> FrameNumbers | OrderHints | EntropyCheck | None:
@@ -159,22 +111,31 @@ def scan_video(
     # The upper quartile is a whole period even if each message has a copy.
     period = max(estimate_period(distinct_times), np.quantile(intervals, 0.75)) if len(intervals) else 0
     recent: deque[tuple[int | None, int]] = deque(maxlen=_MAX_DUPLICATE_DISTANCE)
-    duplicate_times = set()
+    duplicate_times, numbers, has_traceless_frame = set(), array("q"), False
     for time, fields in messages:
         data, stamp = get_data(fields), get_stamp(fields, stamp_field) if stamp_field else None
         if (identity := (stamp, xxh3_64_intdigest(data))) in recent:
             # A still scene can give equal packets, so a copy without a stamp must also be off the topic's rate.
             following = distinct_times[np.searchsorted(distinct_times, time, side="right") :][:1]
             span = (following[0] if len(following) else time + period) - kept_times[-1]
-            if stamp is not None or time == kept_times[-1] or span < _LOSS_PERIODS * period:
+            if stamp is not None or time == kept_times[-1] or span < LOSS_PERIODS * period:
                 duplicate_times.add(time)
                 continue
         recent.append(identity)
         kept_times.append(time)
         stamps.append(time if stamp is None else stamp)
+        numbers.append(get_sequence_number(fields) or get_stamp(fields, "pts"))
+        has_traceless_frame |= codec == "vp9" and can_hide_loss(data)
         flags += bytes((_is_keyframe(codec, data), counter is not None and counter.detect_gap(data)))
     if not kept_times:
         return VideoScan(frozenset(), frozenset())
-    is_lost = _find_losses(codec, np.array(stamps), bool(stamp_field), np.frombuffer(flags, bool).reshape(-1, 2))
-    shared_times = duplicate_times.intersection(kept_times)
-    return VideoScan(frozenset(duplicate_times - shared_times), frozenset(np.array(kept_times)[is_lost].tolist()))
+    flag_rows, steps = np.frombuffer(flags, bool).reshape(-1, 2), np.diff(numbers)
+    is_lost, cause = _find_losses(codec, np.array(stamps), flag_rows), None
+    if (steps == 1).any():  # A publisher's `seq`, or a `pts` that counts frames.
+        is_lost[1:] |= steps != 1
+    elif not flag_rows[:, 0].all() and not stamp_field:
+        cause = "is inter-coded video without stamps or sequence numbers"
+    elif not flag_rows[:, 0].all() and has_traceless_frame:
+        cause = "is VP9 with error resilience or alternate reference frames, and has no sequence numbers"
+    loss_times = frozenset(np.array(kept_times)[is_lost].tolist())
+    return VideoScan(frozenset(duplicate_times.difference(kept_times)), loss_times, cause)

@@ -5,11 +5,25 @@ past the end of a tile. libvpx reports that, while FFmpeg's own decoder often do
 its probabilities for each frame, and shows no loss.
 """
 
+from contextlib import suppress
 from typing import Any
 
 import av
 
 from coframe.datasets.images import configure_decoder
+from coframe.datasets.ros.h264 import BitReader
+
+
+def can_hide_loss(packet: bytes) -> bool:
+    """Whether the first frame of `packet` is error resilient or hidden, by section 6.2 of the VP9 specification."""
+    with suppress(ValueError):
+        bits = BitReader(packet[:2])
+        bits.read_bits(bits.read_bits(4) & 3 == 3)  # The frame marker and the profile, with a third bit if it is 3.
+        if bits.read_bits(1):  # It shows an earlier hidden frame.
+            return True
+        is_inter_frame, is_shown, is_resilient = (bits.read_bits(1) for _ in range(3))
+        return not is_shown or bool(is_inter_frame and is_resilient)
+    return False
 
 
 class EntropyCheck:
