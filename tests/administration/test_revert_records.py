@@ -103,7 +103,7 @@ def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: Live
     bundle = Bundle(pool.directory / "bundle")
     previous, report = (bundle.read_report(result.message) for result in bundle.results[:2])
     config = decode_message(bundle.read_blob(report.record.config), PoolConfig)
-    history = GateHistory(rate_halving_count=1)
+    report, history = replace(report, shares=UNSET), GateHistory(rate_halving_count=1)
     previous = replace(previous, best_revision=1, review=replace(previous.review, history=history))
     record = replace(report.record, best_revision=1, history=history)
     check_succession(bundle.history, replace(report, record=record), previous, config)

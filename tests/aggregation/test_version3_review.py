@@ -45,7 +45,7 @@ def draw_effects(count):
 
 
 def review_verdicts(verdicts, metrics=None, limits=LIMITS, history=LATER_HISTORY):
-    return RULES.review_result(limits, RULES.review_deltas(limits, history, verdicts), metrics)
+    return RULES.review_result(limits, RULES.review_deltas(limits, history, verdicts), verdicts, metrics)
 
 
 def review_deltas(deltas, limits=LIMITS):

@@ -112,12 +112,19 @@ class SimulatedContext:
     def list_capped_deltas(self, _: Sequence[Submission]) -> list[Submission]:
         return []  # All simulated deltas have the same weight.
 
+    def list_fill_terms(self, *_: object) -> list[object]:
+        return []
+
+    def review_shares(self, review: object, *_: object) -> object:
+        return review
+
     def combine_stripe(
         self,
         stripe: Stripe,
         exports: Sequence[bytes],
         _accepted: Sequence[Submission],
         _capped_payloads: Sequence[bytes],
+        _fills: None,
     ) -> tuple[bytes, int]:
         if exports is not self._last_exports:  # A node encodes each stripe twice.
             self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)

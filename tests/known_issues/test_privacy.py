@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.privacy.aggregates import build_shelf_maps, compute_auc
-from benchmarks.privacy.revisions import IntermittentSite, solve_ridge
+from benchmarks.privacy.revisions import IntermittentSite
+from benchmarks.privacy.separation import solve_ridge
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.simulation.federation import Federation

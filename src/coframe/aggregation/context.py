@@ -1,17 +1,18 @@
 """The revision function. Nodes, replay and calibration all call it, and it depends only on its arguments."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import Literal, NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.gates import check_frame
+from coframe.aggregation.gates import check_frame, compute_reputation
 from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
 from coframe.aggregation.interfaces import AppliedRevision, DeltaGates, GatedDelta, References, RevisionCheck
 from coframe.aggregation.interfaces import FinishedRevision as FinishedRevision
@@ -29,14 +30,24 @@ from coframe.aggregation.partial_sum import (
 )
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.rules import CombiningRules
+from coframe.aggregation.shares import (
+    AcceptedDelta,
+    FillTerm,
+    compute_fill_weights,
+    describe_mean,
+    list_fill_terms,
+    select_shares,
+    update_shares,
+)
 from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.audit.scheme import AuditScheme
 from coframe.model.data import Episodes
-from coframe.protocol.blobs import verify_blob
+from coframe.model.rounding import DeltaLayer
+from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
-from coframe.protocol.gate_config import Measurements
+from coframe.protocol.gate_config import Measurements, RoundMetrics, RoundReview
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import (
     Commitment,
@@ -51,6 +62,12 @@ _MIN_THREADED_WEIGHTS = 1 << 20
 
 class Decided(Protocol):
     """A ``Submission``, or anything else with a verdict."""
+
+    @property
+    def participant(self) -> str: ...
+
+    @property
+    def payload(self) -> BlobRef: ...
 
     @property
     def verdict(self) -> Verdict: ...
@@ -242,28 +259,53 @@ class RoundContext:
         cap = self._compute_weight_cap(accepted)
         return [entry for entry, item in zip(accepted, _list_measurements(accepted), strict=True) if item.weight > cap]
 
+    def list_fill_terms(self, accepted: Sequence[Decided], omitted_sites: Collection[str] = ()) -> list[FillTerm]:
+        """Return what keeps the sites' shares steady, without the references of ``omitted_sites``."""
+        return list_fill_terms(self.config.gates, self.record, self._compute_fill_weights(accepted, omitted_sites))
+
+    def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None) -> int:
+        """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition."""
+        layers: DeltaLayers
+        if term.blob.kind is BlobKind.SUBMISSION:
+            parsed = self._parse_payload(content)
+            _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
+        elif term.blob == self.record.base_weights:
+            layers = [DeltaLayer(np.frombuffer(content, "<i4"))]
+        else:
+            layers = [DeltaLayer(self.rules.apply_update(np.zeros_like(self.base_weights), content))]
+        excess_bits = max(0, abs(term.factor).bit_length() - FACTOR_BITS)
+        factor, shift = (
+            abs(term.factor) >> excess_bits,
+            FACTOR_BITS + self.config.gates.contribution_shift - excess_bits,
+        )
+        sign = -1 if term.factor < 0 else 1
+        return add_contribution(Contribution(layers, factor, max(0, shift), self._checksum_key, sign), fills)
+
     def combine_stripe(
         self,
         stripe: Stripe,
         exported_buffers: Iterable[Bytes],
         accepted: Sequence[Decided],
         capped_payloads: Sequence[Bytes] = (),
+        fills: PartialSum | None = None,
     ) -> tuple[memoryview, int]:
         """Return the part of the update blob for ``stripe``, and the checksum of the total of the exports.
 
-        ``capped_payloads`` are those of ``list_capped_deltas(accepted)``, in its order.
+        ``capped_payloads`` are those of ``list_capped_deltas(accepted)``, in its order. ``fills`` is the sum of
+        ``list_fill_terms(accepted)``.
         """
         parts, step = stripe.split_parts(), self.compute_outer_step(self._sum_weights(accepted))
         exports = [split_export(stripe, export, parts) for export in exported_buffers]
-        correction = self._export_cap_correction(stripe, accepted, capped_payloads)
-        corrections = None if correction is None else split_export(stripe, correction, parts)
+        buffers = [self._export_cap_correction(stripe, accepted, capped_payloads)]
+        buffers.append(None if fills is None else fills.export_stripe(stripe))
+        corrections = [split_export(stripe, buffer, parts) for buffer in buffers if buffer is not None]
 
         def combine_part(index: int) -> tuple[Bytes, int]:
             start, end = parts[index]
             sums = add_packed_sums(parts[index], [export[index] for export in exports])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
-            if corrections is not None:
-                _native.add_packed_sums(sums, corrections[index])
+            for correction in corrections:
+                _native.add_packed_sums(sums, correction[index])
             previous = self._previous_chunks[start // CHUNK_LENGTH] if self._previous_chunks else b""
             return self.rules.update_codec.encode_part(sums, self.base_weights[start:end], step, previous), checksum
 
@@ -310,13 +352,14 @@ class RoundContext:
         """Measure the new weights, and decide whether the round publishes them. May raise ``ChangedInputError``."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
         finished = self._get_result_check().validate_revision(applied, self._sum_weights(accepted), thread_count)
+        update_effect = self._gates.measure_update_effect(applied.weights, thread_count)
         self._verify_verdict_inputs()
         if self._result_inputs.has_changed():
             raise ChangedInputError(
                 f"the references of the result's check in round {self.record.round_number} have changed in memory; "
                 "test this machine's memory"
             )
-        return finished
+        return finished._replace(metrics=replace(finished.metrics, update_effect=update_effect))
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
@@ -328,6 +371,42 @@ class RoundContext:
 
         halve_update = self.rules.update_codec.halve_update
         return self._get_result_check().halve_harmful_update(update, finished, halve_update, finish_update)
+
+    def review_shares(
+        self,
+        review: RoundReview | UnsetType,
+        accepted: Sequence[Decided],
+        update: BlobRef | None,
+        metrics: RoundMetrics | None,
+        omitted_sites: Collection[str] = (),
+    ) -> RoundReview | UnsetType:
+        """Add the round's fills to ``review``, and the next shares if the round published ``update``."""
+        if review is UNSET or metrics is None or not self.rules.has_steady_shares:
+            return review
+        fill_weights, history = self._compute_fill_weights(accepted, omitted_sites), review.history
+        if update is not None:
+            step = self.compute_outer_step(metrics.total_weight)
+            mean = describe_mean(self.config.gates, self.record, update, step, metrics)
+            deltas = {
+                entry.participant: AcceptedDelta(entry.payload, measured)
+                for entry, measured in zip(accepted, _list_measurements(accepted), strict=True)
+            }
+            history = replace(history, shares=update_shares(self.config, history, deltas, mean, omitted_sites))
+        return replace(
+            review, history=history, fill_weights=fill_weights or UNSET, omitted_sites=tuple(omitted_sites) or UNSET
+        )
+
+    def _compute_fill_weights(self, accepted: Sequence[Decided], omitted_sites: Collection[str]) -> dict[str, int]:
+        history = self.record.get_history()
+        if (shares := select_shares(self.config, history)) is UNSET:
+            return {}
+        limits = {site: compute_reputation(self.config.gates, penalty) for site, penalty in history.penalties.items()}
+        weights = {
+            entry.participant: item.weight for entry, item in zip(accepted, _list_measurements(accepted), strict=True)
+        }
+        return compute_fill_weights(
+            shares, limits | dict.fromkeys(omitted_sites, 0), weights, self._sum_weights(accepted)
+        )
 
     def _parse_payload(self, payload: Bytes) -> Payload:
         return self.rules.parse_payload(self.config.model, payload, self.config.recipe)

@@ -10,10 +10,17 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.deltas import AlignedDelta, Products
 from coframe.aggregation.interfaces import DeltaGates, GatedDelta
-from coframe.aggregation.networks import DeltaLayers, Layers
+from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network
 from coframe.aggregation.payload import Payload
+from coframe.aggregation.shares import get_steady_weight, select_shares
 from coframe.aggregation.sketches import EffectProjection, SketchProjection
-from coframe.aggregation.validation import MAX_RATIO, Scores, compute_gain, draw_validation_sample, measure_network
+from coframe.aggregation.validation import (
+    MAX_RATIO,
+    compute_energy,
+    compute_gain,
+    draw_validation_sample,
+    measure_network,
+)
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
     Alignment,
@@ -23,7 +30,17 @@ from coframe.alignment.procrustes import (
 )
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, GateMedians, IncreaseGate, Measurements
+from coframe.protocol.gate_config import (
+    FULL_WEIGHT,
+    Q16_ONE,
+    GateConfig,
+    GateHistory,
+    GateMedians,
+    IncreaseGate,
+    Measurements,
+    ReviewPolicy,
+    UpdateEffect,
+)
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Verdict
 
@@ -45,6 +62,11 @@ def compute_weight(gate: IncreaseGate, increase: int) -> int:
         return max(1, FULL_WEIGHT * gate.halving_width // (gate.halving_width + increase - gate.full_weight_limit))
     halving_count, remainder = divmod(increase - gate.full_weight_limit, gate.halving_width)
     return max(1, (FULL_WEIGHT - FULL_WEIGHT * remainder // (2 * gate.halving_width)) >> halving_count)
+
+
+def compute_reputation(limits: GateConfig, penalty: int) -> int:
+    """Return the most weight that a site with ``penalty`` can have."""
+    return compute_weight(IncreaseGate((limits.review or ReviewPolicy()).free_penalty, Q16_ONE), penalty)
 
 
 def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
@@ -78,6 +100,7 @@ class Gates(DeltaGates):
         super().__init__(config, assets, base_weights)
         self._limits, self._probes, self._seed = config.gates, assets.probes, seed
         self._history = history or GateHistory()
+        self._shares = select_shares(config, self._history)
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
@@ -105,7 +128,13 @@ class Gates(DeltaGates):
         if refusal := self._check_alignment(payload, aligned.alignment):
             return GatedDelta(Verdict(refusal, self._measure_geometry(aligned, self.sum_products(aligned, {}))), layers)
         verdict = self._validate_delta(aligned, delta_id, thread_count)
-        return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
+        return GatedDelta(self._apply_history(verdict, layers, participant), layers)
+
+    def measure_update_effect(self, weights: NDArray[np.int32], thread_count: int) -> UpdateEffect:
+        with borrow_network(self._model, thread_count) as network:
+            network.load(weights)
+            scores = measure_network(network, self._sample)
+        return UpdateEffect(compute_energy(self._base_scores, scores), self._effect_projection.compute_sketch(scores))
 
     def _compute_clip(self, norm: int) -> int:
         return min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
@@ -142,17 +171,19 @@ class Gates(DeltaGates):
             for entry, median in zip(values, astuple(medians), strict=True)
         ]
 
-    def _apply_history(self, verdict: Verdict, layers: DeltaLayers, penalty: int) -> Verdict:
-        """Weight an accepted delta by its gain and its site's penalty, and attach the sketch for the review."""
+    def _apply_history(self, verdict: Verdict, layers: DeltaLayers, participant: str) -> Verdict:
+        """Weight an accepted delta by its gain and its site's history, and attach the sketch for the review."""
         policy, measured = self._limits.review, verdict.measurements
         if policy is UNSET or verdict.refusal or measured is None:
             return verdict
-        reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
+        reputation = compute_reputation(self._limits, self._history.penalties.get(participant, 0))
+        steady_weight = get_steady_weight(self._shares, participant)
         full_gain = max(1, self._history.typical_gain * policy.full_weight_gain // Q16_ONE)
         minimum = policy.no_gain_weight if self._history.typical_gain else FULL_WEIGHT
         gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
-        weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
-        measured = replace(measured, weight=max(1, weight), reputation=reputation)
+        gate_weight = max(1, measured.weight * gain_weight // FULL_WEIGHT)
+        measured = replace(measured, gate_weight=gate_weight, steady_weight=steady_weight, reputation=reputation)
+        measured = replace(measured, weight=min(gate_weight, steady_weight, reputation))
         sketch = self._projection.compute_sketch(layers)
         return Verdict(None, measured, sketch + (verdict.sketch or b""))
 
@@ -197,15 +228,6 @@ class Gates(DeltaGates):
                 message = describe_excess(subject, increase, gate.limit)
                 return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)
             weight = min(weight, compute_weight(gate, increase))
-        return self._accept_delta(replace(measurements, weight=weight), scores, scale)
-
-    def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
-        """``scores`` are those of the fraction ``scale`` of the clipped delta."""
-        # An increase is the second-order term less the gain, which is linear in the scale.
-        increase = (3 * (measurements.one_step_increase or 0) + (measurements.five_step_increase or 0)) // 4
-        effect = max(0, increase + (measurements.gain or 0) * REFERENCE_SCALE // scale)
-        weight, limit = measurements.weight, self._history.effect_limit
-        if limit and effect > limit.value:
-            weight = min(weight, max(1, FULL_WEIGHT * limit.value // effect))
-        measurements = replace(measurements, effect=effect, weight=weight)
+        effect = compute_energy(base, scores) * REFERENCE_SCALE**2 // scale**2
+        measurements = replace(measurements, weight=weight, effect=effect)
         return Verdict(None, measurements, self._effect_projection.compute_sketch(scores))

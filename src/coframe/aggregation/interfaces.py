@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from coframe.aggregation.deltas import DeltaAligner
@@ -12,7 +13,7 @@ from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
 from coframe.model.data import Episodes
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.gate_config import RoundMetrics
+from coframe.protocol.gate_config import RoundMetrics, UpdateEffect
 from coframe.protocol.rounds import Refusal, Verdict
 
 
@@ -41,6 +42,10 @@ class DeltaGates(DeltaAligner, ABC):
 
         Each ``delta_id`` gets independent random draws. ``participant`` selects the site's history.
         """
+
+    def measure_update_effect(self, weights: NDArray[np.int32], thread_count: int) -> UpdateEffect | UnsetType:
+        """Return what the review needs to know of the round's new ``weights``."""
+        return UNSET
 
 
 class AppliedRevision(NamedTuple):

@@ -15,7 +15,13 @@ from coframe.aggregation.update import OuterStep, UpdateCodec
 from coframe.alignment import Rotation
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, GateHistory, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import (
+    FULL_WEIGHT,
+    GateConfig,
+    GateHistory,
+    RoundMetrics,
+    RoundReview,
+)
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.rounds import Revision, RoundRecord, Verdict
@@ -42,8 +48,9 @@ class CombiningRules:
     update_codec: UpdateCodec
     result_check_type: Callable[[PoolConfig, PoolAssets, RoundRecord, bytes, References], RevisionCheck]
     review_deltas: Callable[[GateConfig, GateHistory, Verdicts], RoundReview | UnsetType]
-    penalize_coalition: Callable[[GateConfig, RoundReview, RoundMetrics | None], RoundReview]
+    penalize_coalition: Callable[[GateConfig, RoundReview, Verdicts, RoundMetrics | None], RoundReview]
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
+    has_steady_shares: bool = False
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
         return payload.get_payload_size(model, recipe, self.get_probe_count(model))
@@ -67,16 +74,20 @@ class CombiningRules:
         return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
 
     def review_result(
-        self, limits: GateConfig, deltas_review: RoundReview | UnsetType, metrics: RoundMetrics | None
+        self,
+        limits: GateConfig,
+        deltas_review: RoundReview | UnsetType,
+        verdicts: Verdicts,
+        metrics: RoundMetrics | None,
     ) -> RoundReview | UnsetType:
         """Complete the result of ``review_deltas``, which can therefore run while the round is combined."""
         if deltas_review is UNSET:
             return UNSET
-        review = self.penalize_coalition(limits, deltas_review, metrics)
+        review = self.penalize_coalition(limits, deltas_review, verdicts, metrics)
         return replace(review, history=self.choose_remedy(limits, review.history, metrics)) if metrics else review
 
     def review_round(
         self, limits: GateConfig, record: RoundRecord, verdicts: Verdicts, metrics: RoundMetrics | None
     ) -> RoundReview | UnsetType:
         """Return the review for the report."""
-        return self.review_result(limits, self.review_deltas(limits, record.get_history(), verdicts), metrics)
+        return self.review_result(limits, self.review_deltas(limits, record.get_history(), verdicts), verdicts, metrics)

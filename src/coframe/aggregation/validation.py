@@ -97,6 +97,15 @@ def compute_gain(base: Scores, changed: Scores) -> int:
     return min(max((3 * one_step + five_step) // 4, -MAX_RATIO), MAX_RATIO)
 
 
+def compute_energy(base: Scores, changed: Scores) -> int:
+    """Return the Q16 second-order term that ``compute_gain`` omits: |e - e'|^2."""
+    one_step, five_step = (
+        _compute_ratio(errors - changed_errors, divisor)
+        for errors, changed_errors, divisor in zip(base.errors, changed.errors, base.divisors, strict=True)
+    )
+    return (3 * one_step + five_step) // 4
+
+
 def compute_significant_increases(
     reference: Scores, changed: Scores, independent_count: int | None = None
 ) -> list[int]:

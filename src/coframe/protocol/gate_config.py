@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message, PositiveCount
 from coframe.protocol.members import MemberName
+from coframe.protocol.site_shares import SiteShares
 
 Q16_ONE = 1 << 16
 Q24_ONE = 1 << 24
@@ -15,6 +16,7 @@ FULL_WEIGHT = 256
 SKETCH_LENGTH = 1024
 EFFECT_SKETCH_LENGTH = 256  # Version 3 appends this many values, for the change of the validation errors.
 MAX_COALITION_SHARE = FULL_WEIGHT * 3 // 4  # A delta to which the spectral filter leaves more is not in its group.
+DEFAULT_STEADY_SHARE_LIMIT = 256  # Larger pools showed no excess of floor plans; see journal/steady-shares.md.
 MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
@@ -102,7 +104,9 @@ class GateConfig(Message, frozen=True):
     # Version 3 adds the remaining fields.
     momentum: Annotated[int, msgspec.Meta(ge=0, le=Q16_ONE * 3 // 4)] | UnsetType = UNSET  # Of the previous update.
     contraction: IncreaseGate | UnsetType = UNSET
-    coalitions: CoalitionPolicy | UnsetType = UNSET
+    coalitions: CoalitionPolicy | UnsetType = UNSET  # Version 5 ignores it.
+    # Version 5. Shares are steady in rounds with fewer accepted deltas. UNSET stands for DEFAULT_STEADY_SHARE_LIMIT.
+    steady_share_limit: Annotated[int, msgspec.Meta(ge=0, le=1024)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.min_validation_scale > self.max_validation_scale:
@@ -129,6 +133,14 @@ class Measurements(Message, frozen=True):
     gain: SignedQ16 | UnsetType = UNSET  # Version 2. First-order decrease of the ratios, at a quarter of the delta.
     contraction: Count | UnsetType = UNSET  # Version 3. As ``growth``, for the layers that the delta shortens.
     effect: Count | UnsetType = UNSET  # Version 3. Q16 second-order increase of the ratios, at a quarter of the delta.
+    # Version 5. ``weight`` is the smallest of these two and ``reputation``.
+    gate_weight: Weight | UnsetType = UNSET
+    steady_weight: Weight | UnsetType = UNSET
+
+    @property
+    def earned_weight(self) -> int:
+        """The weight without the limit that keeps a site's share steady, which is no fault of the delta."""
+        return self.weight if self.gate_weight is UNSET else min(self.gate_weight, self.reputation or FULL_WEIGHT)
 
     @property
     def rotation_degrees(self) -> float:
@@ -162,6 +174,13 @@ class FrameChange(Message, frozen=True):
         return convert_cosine_to_degrees(self.cosine)
 
 
+class UpdateEffect(Message, frozen=True):
+    """The change that a round's update makes to the errors on the gates' validation sample."""
+
+    energy: Count  # Q16 second-order increase of the ratios.
+    sketch: Annotated[bytes, msgspec.Meta(min_length=EFFECT_SKETCH_LENGTH, max_length=EFFECT_SKETCH_LENGTH)]
+
+
 class RoundMetrics(Message, frozen=True):
     """What the revision function measured on the combined result. All ratios use the round's validation sample."""
 
@@ -177,6 +196,7 @@ class RoundMetrics(Message, frozen=True):
     # Version 2. The larger increase of a ratio over the best revision's, less twice its standard error. Q16.
     regression: SignedQ16 | UnsetType = UNSET
     is_withheld: bool | UnsetType = UNSET  # Version 4. True if the sample is of withheld episodes, and otherwise UNSET.
+    update_effect: UpdateEffect | UnsetType = UNSET  # Version 5.
 
     @property
     def improves_on_best(self) -> bool:
@@ -216,16 +236,20 @@ class GateHistory(Message, frozen=True):
     # Version 3. The recent evidence that updates overshoot, which scales a coalition's penalties. UNSET stands for 0.
     instability: Annotated[int, msgspec.Meta(ge=1, le=Q16_ONE)] | UnsetType = UNSET
     effect_limit: EffectLimit | UnsetType = UNSET  # Version 3. Present for some rounds after an oscillation.
+    shares: SiteShares | UnsetType = UNSET  # Version 5. Like ``penalties``, it is absent from the signed record.
 
 
 class Comparison(Message, frozen=True):
     """How an accepted delta relates to the others of its sealed round."""
 
-    multiplicity: Count  # Q16. The number of deltas that point in its direction; 1 if it is unique.
-    # Version 3 adds the remaining fields.
+    multiplicity: Count | UnsetType = UNSET  # Versions 2 to 4. Q16: the deltas that point in its direction.
+    # Version 3 adds the next three fields. Version 5 keeps the first.
     agreement: SignedQ16 | UnsetType = UNSET  # The median of its cosines with the round's deltas.
     filtered_share: Weight | UnsetType = UNSET  # The part of its weight that the spectral filter leaves; Q8.
     effect_share: Weight | UnsetType = UNSET  # The same for the filter on the deltas' effects.
+    # Version 5 adds the remaining fields.
+    overshoot: SignedQ16 | UnsetType = UNSET  # Twice the product of its effect with that of the update.
+    evidence: Count | UnsetType = UNSET  # Q16. The penalty that this delta earns, in a round with enough deltas.
 
 
 class RoundReview(Message, frozen=True):
@@ -235,14 +259,22 @@ class RoundReview(Message, frozen=True):
     history: GateHistory  # For the next round's record.
     # Version 3. Q16: the value that ``CoalitionPolicy.variance_limit`` bounds, before the filter.
     top_variance: SignedQ16 | UnsetType = UNSET
+    # Version 5. The weights with which the sites' reference deltas counted. A round omits the reference of a site that
+    # is not on its roster, and one that the nodes cannot read.
+    fill_weights: dict[MemberName, Weight] | UnsetType = UNSET
+    omitted_sites: tuple[MemberName, ...] | UnsetType = UNSET
 
     def list_coalition(self) -> list[str]:
-        """Return the spectral filter's group. Honest effects vary widely, so they count only in an unstable round."""
+        """Return the sites whose evidence halves their weight, or before version 5 the spectral filter's group.
+
+        Honest effects vary widely, so the filter on them counts only in an unstable round.
+        """
         return sorted(
             site
             for site, comparison in self.comparisons.items()
             for shares in [(comparison.filtered_share, comparison.effect_share if self.history.instability else UNSET)]
-            if any(share is not UNSET and share <= MAX_COALITION_SHARE for share in shares)
+            if (comparison.evidence or 0) >= Q16_ONE
+            or any(share is not UNSET and share <= MAX_COALITION_SHARE for share in shares)
         )
 
 

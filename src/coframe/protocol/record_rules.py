@@ -26,6 +26,7 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
 )
+from coframe.protocol.site_shares import SiteShares
 from coframe.protocol.standings import VERSION_3_FORGERY_REASONS, update_standings, update_standings_with_timeouts
 
 # A restricted blob is padded to a multiple of this many bytes times its number of sites plus PADDING_SITE_MARGIN.
@@ -70,7 +71,9 @@ class RecordRules:
         return _add_salt(replace(roster, version=3), salt, len(public_keys), ROSTER_PADDING_BYTES)
 
     def redact_record(self, record: RoundRecord) -> RoundRecord:
-        """Return the record to sign, from one with the round's penalties."""
+        """Return the record to sign, from one with the round's penalties and shares."""
+        if shares := record.get_history().shares:
+            record = replace(record, shares_hash=hash_message(shares))
         return record.with_penalties({}) if self.hides_sites else record
 
     def record_revert(
@@ -91,13 +94,15 @@ class RecordRules:
             before_revert=before_revert,
         )
 
-    def complete_report(self, report: RoundReport, penalties: dict[str, int]) -> RoundReport:
-        """Return the report to store. ``penalties`` are those that applied in its round."""
+    def complete_report(
+        self, report: RoundReport, penalties: dict[str, int], shares: SiteShares | UnsetType = UNSET
+    ) -> RoundReport:
+        """Return the report to store. ``penalties`` and ``shares`` are those that applied in its round."""
         if not self.has_review:
             return replace(report, refused_attempts=UNSET, review=UNSET)
         if not self.hides_sites:
             return report
-        report = replace(report, penalties=penalties)
+        report = replace(report, penalties=penalties, shares=shares)
         return _add_salt(report, secrets.token_hex(32), len(report.submissions), REPORT_PADDING_BYTES)
 
     def hash_accepted_commitments(self, commitments: Iterable[Commitment]) -> str:

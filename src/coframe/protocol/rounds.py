@@ -21,6 +21,7 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
 from coframe.protocol.members import MemberName, Salt, Standing
 from coframe.protocol.signatures import Signed
+from coframe.protocol.site_shares import SiteShares
 
 ZERO_DIGEST = "0" * 64
 
@@ -79,6 +80,7 @@ class RoundRecord(HashedMessage, frozen=True):
     base_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``parent_revision``.
     best_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``best_revision``.
     before_revert: PreRevertState | UnsetType = UNSET  # Version 4. Set exactly if ``is_revert`` is.
+    shares_hash: Digest | UnsetType = UNSET  # Version 5. Of the ``SiteShares`` that apply, which no site may read.
 
     def get_base_age(self) -> int:
         """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
@@ -94,9 +96,13 @@ class RoundRecord(HashedMessage, frozen=True):
     def get_history(self) -> GateHistory:
         return GateHistory() if self.history is UNSET else self.history
 
-    def with_penalties(self, penalties: dict[str, int]) -> "RoundRecord":
-        """Return the record that the gates read. The signed record of version 3 has no penalty, and another hash."""
-        return self if self.history is UNSET else replace(self, history=replace(self.history, penalties=penalties))
+    def with_penalties(self, penalties: dict[str, int], shares: SiteShares | UnsetType = UNSET) -> "RoundRecord":
+        """Return the record that the gates read. From version 3, the signed one has neither argument."""
+        return (
+            self
+            if self.history is UNSET
+            else replace(self, history=replace(self.history, penalties=penalties, shares=shares))
+        )
 
 
 class Commitment(HashedMessage, frozen=True):
@@ -162,6 +168,10 @@ class Submission(HashedMessage, frozen=True):
         return self.commitment.message.participant
 
     @property
+    def payload(self) -> BlobRef:
+        return self.commitment.message.payload
+
+    @property
     def is_accepted(self) -> bool:
         return self.verdict.refusal is None
 
@@ -170,7 +180,7 @@ class Submission(HashedMessage, frozen=True):
         return commitment.participant == receipt.participant and hash_message(commitment) == receipt.commitment_hash
 
     def list_blobs(self) -> list[BlobRef]:
-        return [self.commitment.message.payload, *self.answers]
+        return [self.payload, *self.answers]
 
 
 class RefusedAttempt(Message, frozen=True):
@@ -199,10 +209,11 @@ class RoundReport(HashedMessage, frozen=True):
     review: RoundReview | UnsetType = UNSET
     penalties: dict[MemberName, PositiveCount] | UnsetType = UNSET  # Version 3. Those that applied in this round.
     salt: Salt | UnsetType = UNSET  # Version 3.
+    shares: SiteShares | UnsetType = UNSET  # Version 5. Those that applied in this round.
 
     def get_private_record(self) -> RoundRecord:
-        """Return the record with the round's penalties."""
-        return self.record if self.penalties is UNSET else self.record.with_penalties(self.penalties)
+        """Return the record with the round's penalties and shares."""
+        return self.record if self.penalties is UNSET else self.record.with_penalties(self.penalties, self.shares)
 
     def get_reviewed_history(self) -> GateHistory:
         return GateHistory() if self.review is UNSET else self.review.history
@@ -239,8 +250,22 @@ class RoundReport(HashedMessage, frozen=True):
     def list_submitted_blobs(self) -> list[BlobRef]:
         return [blob for submission in self.submissions for blob in submission.list_blobs()]
 
+    def get_omitted_sites(self) -> tuple[str, ...]:
+        """Return the sites whose reference deltas the round omitted."""
+        return (self.review and self.review.omitted_sites) or ()
+
+    def list_fill_blobs(self) -> list[BlobRef]:
+        """Return the payloads and updates of earlier rounds from which this round's fills are computed."""
+        return self.shares.list_blobs(self.review.fill_weights or ()) if self.shares and self.review else []
+
+    def list_reference_payloads(self) -> list[BlobRef]:
+        """Return the payloads of earlier rounds that this round or a later one can read."""
+        remaining = self.get_next_history().shares
+        blobs = {*self.list_fill_blobs(), *(share.payload for share in (remaining.sites.values() if remaining else ()))}
+        return [share.payload for share in self.shares.sites.values() if share.payload in blobs] if self.shares else []
+
     def list_blobs(self) -> list[BlobRef]:
-        """Return every blob that this report names directly."""
+        """Return every blob that this report names directly, apart from those of its shares."""
         return list(dict.fromkeys([*self.list_shared_blobs(), *self.list_submitted_blobs()]))
 
 
@@ -248,7 +273,7 @@ def build_pre_revert_state(previous: RoundReport | None) -> PreRevertState:
     """Return ``before_revert`` for the round after ``previous``, which is None before the first round."""
     if previous is None:
         return PreRevertState(0, GateHistory())
-    return PreRevertState(previous.best_revision, replace(previous.get_next_history(), penalties={}))
+    return PreRevertState(previous.best_revision, replace(previous.get_next_history(), penalties={}, shares=UNSET))
 
 
 class ReportSummary(Message, frozen=True):

@@ -58,6 +58,10 @@ def convert_verdict(site: str, verdict: Verdict) -> Contribution:
     )
     if refusal or item.weight >= DAMPED_WEIGHT:
         return item
+    if measured.earned_weight >= DAMPED_WEIGHT * FULL_WEIGHT:
+        return replace(
+            item, message=f"weight {item.weight:.3f}, which rises slowly so that no revision shows the site."
+        )
     is_penalized = measured.reputation is not UNSET and measured.reputation < DAMPED_WEIGHT * FULL_WEIGHT
     cause = "for the site's deltas in earlier rounds" if is_penalized else "by the gates"
     message = f"weight {item.weight:.3f}, lowered {cause}. The site should check its logs with `coframe data preview`."

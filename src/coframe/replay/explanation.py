@@ -168,7 +168,7 @@ def _may_coalition_be_cause(report: RoundReport, sites: Sequence[str], contribut
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
         f"these sites together shift the mean in a direction of their own: {', '.join(sites)}. Similar scenes or a "
-        "coalition can cause that. They lose weight if the updates overshoot, or with gates.max_coalition_penalty"
+        "coalition can cause that. In a pool of at least eight sites, they lose weight in the next rounds"
     )
     return Cause("coalition", None, None, description)
 

@@ -150,6 +150,7 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
         require_equal("the best revision after an abort", report.best_revision, report.record.get_best_after_skip())
     rules, head = get_round_format(config.version).records, _get_revision(history, result.head_revision)
     require_equal("the round record", report.record, rules.redact_record(report.record))
+    require_equal("the hash of the shares", report.record.shares_hash, report.shares and hash_message(report.shares))
     require_equal("the result", result, rules.build_result(report, result.report, head))
 
 

@@ -58,7 +58,8 @@ def list_replayed_blobs(report: RoundReport) -> list[BlobRef]:
     if is_round_aborted(report):
         return [report.record.config, report.record.roster]
     submissions = filter(is_recomputable, report.submissions)
-    return [*report.list_shared_blobs(), *(blob for submission in submissions for blob in submission.list_blobs())]
+    submitted = (blob for submission in submissions for blob in submission.list_blobs())
+    return [*report.list_shared_blobs(), *report.list_fill_blobs(), *submitted]
 
 
 async def fetch_history(client: PoolClient, first_round: int = 1, last_round: int | None = None) -> PoolHistory:

@@ -10,8 +10,9 @@ from typing import NamedTuple, Self, TypeVar
 
 from coframe.aggregation.context import FinishedRevision, RoundContext
 from coframe.aggregation.partial_sum import PartialSum
+from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.resources import count_available_cores, get_available_memory
-from coframe.concurrency.tasks import TaskCache
+from coframe.concurrency.tasks import TaskCache, map_concurrently
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
@@ -33,6 +34,7 @@ T = TypeVar("T")
 class RoundComputation(NamedTuple):
     context: RoundContext
     partial_sum: PartialSum
+    fills: PartialSum | None = None
 
 
 class Evaluations(NamedTuple):
@@ -128,7 +130,7 @@ class Recomputer:
         self, computation: RoundComputation, submissions: Sequence[Submission]
     ) -> Evaluations:
         """Return the verdicts, and sum the accepted deltas."""
-        context, partial_sum = computation
+        context, partial_sum, _ = computation
         if self._workers:
             return await self._evaluate_in_workers(context, submissions)
         verdicts = {}
@@ -163,17 +165,31 @@ class Recomputer:
         verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}
         return Evaluations(verdicts, [export for _, export in shares])
 
+    async def sum_fills(self, computation: RoundComputation, report: RoundReport) -> RoundComputation:
+        """Return ``computation`` with the sum of the round's fills, which ``compute_update`` needs."""
+        context = computation.context
+        if not (terms := context.list_fill_terms(list_accepted(report), report.get_omitted_sites())):
+            return computation
+        fills = context.create_partial_sum()
+
+        async def add_term(term: FillTerm) -> None:
+            read_blob = self.read_cached_blob if term.blob == report.record.base_weights else self.read_blob
+            await self.run_in_thread(partial(context.add_fill_term, term, await read_blob(term.blob), fills))
+
+        await map_concurrently(add_term, terms, min(self.thread_count, self._max_download_count))
+        return computation._replace(fills=fills)
+
     async def compute_update(
         self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes]
     ) -> tuple[Bytes, int]:
         """Return the update before any halving, and the checksum of the sums."""
-        context, partial_sum = computation
+        context, partial_sum, fills = computation
         (stripe,) = context.split_stripes(1)
         capped = context.list_capped_deltas(accepted)
         payloads = [await self.read_blob(submission.commitment.message.payload) for submission in capped]
         return await self.run_in_thread(
             lambda: context.combine_stripe(
-                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted, payloads
+                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted, payloads, fills
             )
         )
 

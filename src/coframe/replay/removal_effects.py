@@ -19,10 +19,11 @@ async def measure_removal_effects(
         raise CoframeError(f"round {report.record.round_number} combined no deltas, so there is nothing to recompute")
     accepted = select_accepted(report.submissions)
     computation = await recomputer.start_round(report.get_private_record(), report.secret)
+    computation = await recomputer.sum_fills(computation, report)
 
     async def accumulate_payload(submission: Submission, payload: Bytes, sign: Literal[1, -1]) -> None:
         if (measurements := submission.verdict.measurements) is not None:
-            context, partial_sum = computation
+            context, partial_sum, _ = computation
             await recomputer.run_in_thread(
                 lambda: context.add_delta(submission.commitment.message, payload, measurements, partial_sum, sign)
             )

@@ -107,6 +107,7 @@ async def _recompute_revision(
 ) -> int:
     """Return the number of the best revision after the round."""
     record, accepted = report.record, select_accepted(report.submissions)
+    computation = await recomputer.sum_fills(computation, report)
     update, finished = await recomputer.combine_deltas(computation, accepted, worker_sums)
     _require_same_reason("the round", report.skip, finished.skip)
     require_equal("the round measurement", report.metrics, finished.metrics)
@@ -127,6 +128,8 @@ def _check_review(computation: RoundComputation, report: RoundReport, recomputed
     review = get_round_format(report.record.version).combining.review_round(
         computation.context.config.gates, report.get_private_record(), verdicts, report.metrics
     )
+    accepted, update = select_accepted(report.submissions), report.revision.update if report.revision else None
+    review = computation.context.review_shares(review, accepted, update, report.metrics, report.get_omitted_sites())
     require_equal("the review", report.review, review)
 
 

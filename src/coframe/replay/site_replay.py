@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import UNSET
 
+from coframe.aggregation.shares import assume_steady_weight
 from coframe.client.absent_blobs import is_absent_from_majority
 from coframe.client.transport import PoolClient
 from coframe.formats import get_round_format
@@ -242,7 +243,17 @@ class SiteReplay:
             require_equal("the site's standing", entry.standing, expected.get(self._name))
 
     async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:
-        record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {})
+        """Like its penalty, the site's steady weight follows from other sites' deltas, so it is taken as given."""
+        config, measured = (
+            await recomputer.read_message(extract.record.config, PoolConfig),
+            entry.submission.verdict.measurements,
+        )
+        shares = (
+            assume_steady_weight(config, measured.steady_weight)
+            if measured and measured.steady_weight and extract.record.shares_hash
+            else UNSET
+        )
+        record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {}, shares)
         computation = await recomputer.start_round(record, extract.secret, is_for_verdicts=True)
         recompute = partial(recompute_verdicts, recomputer, computation, [entry.submission])
         if not await self._recompute_unless_deleted(recompute, [entry.submission]):

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 
+from msgspec import UNSET
+
 from coframe.client.transport import PoolClient
 from coframe.formats.base_weights import load_conversion, needs_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -135,6 +137,7 @@ async def replay_history(
                 require_equal("the number of deltas in a lost round", len(report.submissions), 0)
             else:
                 await _check_records(recomputer, history, result, report, previous)
+                unchecked += await _check_omitted_sites(recomputer, report)
                 await check_round(recomputer, report)
         previous = report
         submission_count += len(report.submissions)
@@ -208,3 +211,18 @@ def _list_unchecked_verdicts(report: RoundReport) -> list[str]:
         return [f"the verdicts of round {round_number}, which an administrator aborted"]
     names = [submission.participant for submission in report.submissions if not is_recomputable(submission)]
     return [f"the delta of {name!r} in round {round_number}, which the nodes failed to evaluate" for name in names]
+
+
+async def _check_omitted_sites(recomputer: Recomputer, report: RoundReport) -> list[str]:
+    """Return what cannot be checked: only the nodes saw that the reference delta of a site on the roster was lost."""
+    if report.shares is UNSET or report.metrics is None:
+        return []
+    removed = report.shares.list_removed_sites(await recomputer.read_message(report.record.roster, Roster))
+    omitted = report.get_omitted_sites()
+    require_equal(
+        "the omitted sites that are not on the roster", [name for name in omitted if name in removed], removed
+    )
+    number = report.record.round_number
+    return [
+        f"that round {number} could not read the reference delta of {name!r}" for name in omitted if name not in removed
+    ]

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -16,6 +16,7 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.alignment import IDENTITY, Rotation, fold_rotation
 from coframe.concurrency.resources import count_available_cores
+from coframe.formats import get_round_format
 from coframe.formats.loading import create_round_context
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
@@ -25,6 +26,8 @@ from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
+
+_NO_PAYLOAD = describe_blob(BlobKind.SUBMISSION, 0, b"")
 
 
 def get_participant(seed: bytes) -> str:
@@ -60,6 +63,8 @@ class TrainingSite:
 
 class SiteResult(NamedTuple):
     verdict: Verdict
+    participant: str = ""
+    payload: BlobRef = _NO_PAYLOAD
 
 
 class FederatedRound(NamedTuple):
@@ -79,7 +84,11 @@ def _store_revision(number: int, weights: NDArray[np.int32]) -> _StoredRevision:
 
 
 def _list_accepted(verdicts: Sequence[Verdict]) -> list[SiteResult]:
-    return [SiteResult(verdict) for verdict in verdicts if verdict.refusal is None]
+    return [
+        SiteResult(verdict, get_participant(index.to_bytes(8)))
+        for index, verdict in enumerate(verdicts)
+        if verdict.refusal is None
+    ]
 
 
 def create_plain_average(gates: GateConfig) -> GateConfig:
@@ -99,12 +108,13 @@ class Federation:
         self.config = replace(definition.config, gates=gates or definition.config.gates)
         self.assets = decode_assets(definition.assets_bytes)
         self.withheld = decode_withheld_episodes(definition.withheld_bytes) if definition.withheld_bytes else None
-        self._momentum_update: Bytes | None = None  # Of the latest round, if the next one may add it.
         self._seed, self._thread_count = seed, thread_count or count_available_cores()
         self._round_number = 0
         self._head = self._best = _store_revision(0, definition.genesis_weights)
         self._partial_sum: PartialSum | None = None
         self._payloads: dict[Measurements | None, Bytes] = {}  # Of the open round's accepted deltas.
+        self._blobs: dict[BlobRef, Bytes] = {}  # Those that the shares name.
+        self._update: BlobRef | None = None  # Of the latest round.
         self.review = RoundReview({}, GateHistory())  # Of the latest round.
 
     @property
@@ -117,7 +127,8 @@ class Federation:
         secret = derive_bytes("federation secret", f"{self._seed} {self._round_number}".encode()).hex()
         head, best, policy = self._head, self._best, self.config.rounds
         base = best if self.review.history.reverts_to_best else head
-        update = self._momentum_update if base is head else None
+        has_momentum = base is head and get_round_format(self.config.version).combining.has_momentum
+        update = self._update if has_momentum else None
         record = RoundRecord(
             pool=ZERO_DIGEST,
             round_number=self._round_number,
@@ -134,10 +145,17 @@ class Federation:
             secret_hash=hash_round_secret(secret),
             version=self.config.version,
             history=self.review.history,
-            previous_update=UNSET if update is None else describe_blob(BlobKind.REVISION, head.number, update),
+            previous_update=update or UNSET,
         )
         context = create_round_context(
-            self.config, self.assets, record, secret, base.weights, best.weights, self.withheld, update
+            self.config,
+            self.assets,
+            record,
+            secret,
+            base.weights,
+            best.weights,
+            self.withheld,
+            self._blobs[update] if update else None,
         )
         self._payloads.clear()
         context.on_delta_accepted = self._store_payload
@@ -159,7 +177,12 @@ class Federation:
         exports = [partial_sum.export_stripe(stripe) for partial_sum in set(partial_sums)]
         accepted = _list_accepted(verdicts)
         payloads = [self._payloads[entry.verdict.measurements] for entry in context.list_capped_deltas(accepted)]
-        return context.combine_stripe(stripe, exports, accepted, payloads)
+        terms = context.list_fill_terms(accepted)
+        fills = context.create_partial_sum() if terms else None
+        blobs = self._blobs | {context.record.base_weights: context.base_weights.data.cast("B")}
+        for term in terms:
+            context.add_fill_term(term, blobs[term.blob], fills)
+        return context.combine_stripe(stripe, exports, accepted, payloads, fills)
 
     def run_round(self, sites: Sequence[FederatedSite]) -> FederatedRound:
         context = self.open_round()
@@ -177,13 +200,35 @@ class Federation:
         result = self._end_round(context, partial_sums, verdicts)
         verdicts_by_site = dict(zip(map(get_participant, seeds), verdicts, strict=True))
         review = context.rules.review_round(self.config.gates, context.record, verdicts_by_site, result.metrics)
-        self.review = review or self.review
+        self.review = self._review_shares(context, review, verdicts, result.metrics) or self.review
         return result
+
+    def _store_blob(self, kind: BlobKind, content: Bytes) -> BlobRef:
+        self._blobs[blob := describe_blob(kind, self._round_number, content)] = content
+        return blob
+
+    def _review_shares(
+        self,
+        context: RoundContext,
+        review: RoundReview | UnsetType,
+        verdicts: list[Verdict],
+        metrics: RoundMetrics | None,
+    ) -> RoundReview | UnsetType:
+        accepted = [
+            entry._replace(payload=self._store_blob(BlobKind.SUBMISSION, self._payloads[entry.verdict.measurements]))
+            for entry in _list_accepted(verdicts)
+            if context.rules.has_steady_shares
+        ]
+        review = context.review_shares(review, accepted, self._update, metrics)
+        shares = review and review.history.shares
+        kept = [*(shares.list_blobs(shares.sites) if shares else ()), self._update]
+        self._blobs = {blob: self._blobs[blob] for blob in kept if blob}
+        return review
 
     def _end_round(
         self, context: RoundContext, partial_sums: Sequence[PartialSum], verdicts: list[Verdict]
     ) -> FederatedRound:
-        accepted, self._momentum_update = _list_accepted(verdicts), None
+        accepted, self._update = _list_accepted(verdicts), None
         if len(accepted) < context.record.quorum:
             message = f"{len(accepted)} deltas were accepted, below the quorum of {context.record.quorum}"
             return FederatedRound(verdicts, None, Refusal(Reason.BELOW_QUORUM, message))
@@ -192,7 +237,7 @@ class Federation:
         final_update, finished = context.halve_update(update, unhalved, accepted)
         if finished.skip is None:
             self._head = _store_revision(self._head.number + 1, finished.weights)
-            self._momentum_update = final_update if context.rules.has_momentum else None
+            self._update = self._store_blob(BlobKind.REVISION, final_update)
         if finished.is_new_best:
             self._best = self._head
         return FederatedRound(verdicts, finished.metrics, finished.skip)

@@ -43,7 +43,7 @@ VERSION_2_COMBINING = CombiningRules(
     update_codec=BlockCodec(),
     result_check_type=ResultCheck,
     review_deltas=review.review_deltas,
-    penalize_coalition=lambda _limits, deltas_review, _metrics: deltas_review,
+    penalize_coalition=lambda _limits, deltas_review, _verdicts, _metrics: deltas_review,
     choose_remedy=review.choose_remedy,
 )
 VERSION_2 = RoundFormat(

@@ -36,7 +36,9 @@ VERSION_3_COMBINING = CombiningRules(
     update_codec=HuffmanCodec(),
     result_check_type=Version3ResultCheck,
     review_deltas=review.review_deltas,
-    penalize_coalition=penalize_coalition,
+    penalize_coalition=lambda limits, deltas_review, _verdicts, metrics: penalize_coalition(
+        limits, deltas_review, metrics
+    ),
     choose_remedy=review.choose_remedy,
 )
 VERSION_3 = RoundFormat(

@@ -65,7 +65,7 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
         for site, comparison, share, effect_share in zip(accepted, compared, shares, effect_shares, strict=True)
     }
     history = _update_medians(limits.review, update_instability(history, measurements), measurements)
-    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
+    multiplicities = {site: comparison.multiplicity or 0 for site, comparison in comparisons.items()}
     penalties = review.update_penalties(limits.review, history.penalties, multiplicities)
     return RoundReview(comparisons, replace(history, penalties=penalties), top_variance)
 

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
@@ -44,7 +45,7 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         ended_round=state.ended_round_number,
         members=tuple(members),
         standings=report.standings if report else {},
-        history=report.get_next_history() if report else GateHistory(),
+        history=replace(report.get_next_history(), shares=UNSET) if report else GateHistory(),
         best_revision=report.best_revision if report else 0,
         config=await context.records.get_config(settings.config),
         settings_generation=settings.generation or 0,

@@ -16,6 +16,7 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
+from coframe.node.rounds.fills import FillReader
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -55,6 +56,7 @@ class Accumulator:
     def __init__(self, context: RoundContext, partial_sum: PartialSum, blobs: BlobStore, threads: SumThreads) -> None:
         self.context = context
         self.partial_sum = partial_sum
+        self.fill_reader = FillReader(context, blobs)
         self._confirmer = VerdictConfirmer(context, partial_sum)
         self._blobs = blobs
         self._threads = threads

@@ -65,26 +65,30 @@ class ReductionDirector:
         if needs_adjustment and plan.node_indices == node_indices:
             await self._call_nodes(active, node_indices, ADJUST_PATH, bool, plan)
 
-    async def combine_deltas(self, active: ActiveRound, accepted: Sequence[str]) -> Combination:
+    async def combine_deltas(
+        self, active: ActiveRound, accepted: Sequence[str], omitted_sites: Sequence[str] = ()
+    ) -> Combination:
         connected = self._peers.select_connected_nodes()
         key = active.record.round_number, connected
         failure_count = self._failures[1] if self._failures[0] == key else 0
         node_indices = select_attempt_nodes(connected, self._peers.majority, failure_count)
         try:
-            return await self._attempt_reduction(active, accepted, node_indices)
+            return await self._attempt_reduction(active, accepted, node_indices, tuple(omitted_sites))
         except UnavailableError:
             self._failures = key, failure_count + 1
             raise
 
     async def _attempt_reduction(
-        self, active: ActiveRound, accepted: Sequence[str], node_indices: list[int]
+        self, active: ActiveRound, accepted: Sequence[str], node_indices: list[int], omitted_sites: tuple[str, ...]
     ) -> Combination:
         while True:
             plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
             if needs_adjustment:
                 node_indices = sorted(await self._call_nodes(active, plan.node_indices, ADJUST_PATH, bool, plan))
             if not needs_adjustment or node_indices == plan.node_indices:
-                return await self._collect_majority(self._join_advancing_attempt(plan))
+                return await self._collect_majority(
+                    self._join_advancing_attempt(replace(plan, omitted_sites=omitted_sites))
+                )
 
     def _join_advancing_attempt(self, plan: Plan) -> Plan:
         """Return another director's equal plan if its stripes are arriving: a second attempt would share the links.

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import structlog
 from msgspec import UnsetType
@@ -36,16 +37,25 @@ def _add_unsaved_slots(attempts: Sequence[RefusedAttempt], slots: Sequence[Slot]
     return sorted(result, key=lambda item: (item.participant, item.round_number))
 
 
+def _review_twice(round_number: int, compute_review: Callable[[], RoundReview | UnsetType]) -> RoundReview | UnsetType:
+    """No other node computes the review that this one reports."""
+    first, second = repeat_on_other_cores(compute_review)
+    if first != second:
+        raise IntegrityError(f"two reviews of round {round_number} differ; test this machine's memory")
+    return first
+
+
 class Publisher:
     def __init__(self, ledger: Ledger, records: Records, director: ReductionDirector) -> None:
         self._ledger = ledger
         self._records = records
         self._director = director
+        self._attempted_round_number = 0
 
     async def end_round(
         self, state: RoundState, active: ActiveRound, on_overdue_report: Callable[[], None]
     ) -> RoundState | None:
-        """Publish or skip the closed round, as ``commit_report`` does. Every attempt computes the same result.
+        """Publish or skip the closed round, as ``commit_report`` does.
 
         The other nodes notice a node that lags in the reduction, but only this one knows that its report is slow.
         """
@@ -57,21 +67,30 @@ class Publisher:
         verdicts = {submission.participant: submission.verdict for submission in submissions}
         rules, history = get_round_format(record.version).combining, active.accumulator.context.record.get_history()
 
-        def review_deltas_twice() -> RoundReview | UnsetType:
-            """No other node computes the review that this one reports."""
-            first, second = repeat_on_other_cores(lambda: rules.review_deltas(active.config.gates, history, verdicts))
-            if first != second:
-                raise IntegrityError(f"two reviews of round {record.round_number} differ; test this machine's memory")
-            return first
-
-        comparison = start_task(asyncio.to_thread(review_deltas_twice))
-        accepted = [submission.participant for submission in select_accepted(submissions)]
+        review_deltas = partial(rules.review_deltas, active.config.gates, history, verdicts)
+        comparison = start_task(asyncio.to_thread(_review_twice, record.round_number, review_deltas))
+        accepted, roster = select_accepted(submissions), await self._records.get_roster(record.roster)
+        omitted_sites = history.shares.list_removed_sites(roster) if history.shares else []
         if len(accepted) < record.quorum:
             message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"
             combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message))
         else:
-            combination = await times.measure_stage("reduction_s", self._director.combine_deltas(active, accepted))
-        review = rules.review_result(active.config.gates, await comparison, combination.metrics)
+            if self._attempted_round_number == record.round_number:  # A lost reference may have failed that attempt.
+                omitted_sites = sorted(
+                    {*omitted_sites, *await active.accumulator.fill_reader.find_lost_sites(accepted)}
+                )
+            self._attempted_round_number = record.round_number
+            reduction = self._director.combine_deltas(active, [item.participant for item in accepted], omitted_sites)
+            combination = await times.measure_stage("reduction_s", reduction)
+        deltas_review, update = await comparison, combination.revision.update if combination.revision else None
+
+        def review_result() -> RoundReview | UnsetType:
+            review = rules.review_result(active.config.gates, deltas_review, verdicts, combination.metrics)
+            return active.accumulator.context.review_shares(
+                review, accepted, update, combination.metrics, omitted_sites
+            )
+
+        review = await asyncio.to_thread(_review_twice, record.round_number, review_result)
         timeout_s = max(MIN_LAG_S, REPORT_TIME_FRACTION * active.timer.budget.publication_ms / 1000)
         timer = asyncio.get_running_loop().call_later(timeout_s, on_overdue_report)
         try:

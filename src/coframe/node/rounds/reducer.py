@@ -60,6 +60,7 @@ class Plan(Message, frozen=True):
     round_number: Count
     node_indices: list[int]
     participants: list[list[str]]  # For each of node_indices.
+    omitted_sites: tuple[str, ...] = ()  # The round omits their reference deltas.
 
     @property
     def scope(self) -> set[str]:
@@ -253,14 +254,23 @@ class Reducer:
                 for task in tasks:
                     task.cancel()
 
-        replies = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, get_sum_stripes))
+        sum_fills = active.accumulator.fill_reader.sum_fills(accepted, plan.omitted_sites, len(plan.node_indices) == 1)
+        fill_task = start_task(times.measure_stage("fills_s", sum_fills))
+        try:
+            replies = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, get_sum_stripes))
+            with self._resign_after_failure():
+                fills = await fill_task
+        finally:
+            fill_task.cancel()
         exports = {index: [reply[index] for reply in replies] for index in owner_indices}
         capped = active.accumulator.context.list_capped_deltas(accepted)
         payloads = await asyncio.gather(*(self._blobs.get(item.commitment.message.payload) for item in capped))
 
         def encode_stripe(owner_index: int) -> UpdateStripe:
             stripe = _get_stripe(active, plan, owner_index)
-            data, checksum = active.accumulator.context.combine_stripe(stripe, exports[owner_index], accepted, payloads)
+            data, checksum = active.accumulator.context.combine_stripe(
+                stripe, exports[owner_index], accepted, payloads, fills
+            )
             return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
 
         def encode_stripes() -> UpdateStripe:

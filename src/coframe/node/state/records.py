@@ -4,11 +4,14 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
+from msgspec import UNSET
+
 from coframe.concurrency.duty_cycle import DutyCycle
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Message, decode_message, encode_message
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import build_open_report
@@ -88,9 +91,10 @@ class Records:
         return (await self.get_ended_round(state, state.result.round_number)).report
 
     async def get_private_record(self, state: RoundState) -> RoundRecord:
-        """Return the record of the round that has not ended, with its penalties, which the latest report gives."""
+        """Return the record of the round that has not ended, with the penalties and shares of the latest report."""
         report = await self.get_latest_report(state)
-        return state.require_record().with_penalties(report.get_next_history().penalties if report else {})
+        record, history = state.require_record(), report.get_next_history() if report else GateHistory()
+        return record.with_penalties(history.penalties, history.shares if record.shares_hash else UNSET)
 
     async def get_standings(self, state: RoundState) -> dict[str, Standing]:
         report = await self.get_latest_report(state)

@@ -18,7 +18,7 @@ from coframe.node.state.archives import (
     encode_archive_url,
     list_archives,
 )
-from coframe.node.state.ledger import Ledger
+from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
 from coframe.node.state.retention import (
@@ -46,6 +46,7 @@ class LedgerCatalog:
         self._ledger = Ledger(metadata)
         self._blobs = blobs
         self._records = Records(self._ledger, blobs)
+        self._reference_payloads = 0, frozenset[BlobRef]()  # With the number of expired rounds.
         self._may_evict_reports = False
 
     async def _exchange_retention(self, ended_round_number: int) -> tuple[int, int]:
@@ -126,7 +127,19 @@ class LedgerCatalog:
             may_evict=may_evict,
             archive_conflict=archive_conflict,
         )
-        return replace(progress, deleted_round_count=await self._exchange_expired_round(progress.expired_round_count))
+        return replace(
+            progress,
+            deleted_round_count=await self._exchange_expired_round(progress.expired_round_count),
+            reference_payloads=await self._list_reference_payloads(state, progress.expired_round_count),
+        )
+
+    async def _list_reference_payloads(self, state: RoundState, expired_round_count: int) -> frozenset[BlobRef]:
+        """A site's reference only moves to later rounds, so the oldest retained report names every expired one."""
+        if expired_round_count not in (0, self._reference_payloads[0]):
+            with suppress(RefusalError):  # The check of that round reports it.
+                report = (await self._records.get_ended_round(state, expired_round_count + 1)).report
+                self._reference_payloads = expired_round_count, frozenset(report.list_reference_payloads())
+        return self._reference_payloads[1]
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         report_blob = (await self._ledger.get_result(round_number)).report

@@ -63,6 +63,7 @@ class PoolProgress:
     presumed_retention_round_count: int = 0
     may_evict: bool = True  # A node without the archive cannot read an evicted blob.
     archive_conflict: str | None = None  # Names a node that has published another archive than this one.
+    reference_payloads: frozenset[BlobRef] = frozenset()  # Of expired rounds, but a retained round can read them.
 
     @property
     def expired_round_count(self) -> int:
@@ -350,6 +351,8 @@ class Maintenance:
             counts = previous.presumed_expired_round_count, progress.presumed_expired_round_count
             for round_number in range(min(counts) + 1, max(counts) + 1):
                 checks.schedule_routine_check(round_number)
+            for blob in previous.reference_payloads - progress.reference_payloads:
+                checks.schedule_routine_check(blob.round_number)
             for blob in previous.blobs_in_use ^ progress.blobs_in_use:
                 if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
                     checks.schedule_routine_check(blob.round_number)
@@ -584,9 +587,10 @@ class Maintenance:
         submissions = {blob for blob in blobs if blob.kind is BlobKind.SUBMISSION}
         # The longest setting applies: one node's mistyped one must delete nothing, least of all from the archive.
         retained_blobs = blobs - submissions if round_number <= progress.expired_round_count else blobs
+        undeleted_blobs = retained_blobs | progress.reference_payloads
         own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
         for piece in own_pieces:
-            if piece.blob not in retained_blobs and piece.blob not in progress.blobs_in_use:
+            if piece.blob not in undeleted_blobs and piece.blob not in progress.blobs_in_use:
                 await run_disk_task(self._directory.delete_piece, piece)
         if round_number <= progress.expired_round_count:
             await run_disk_task(self._directory.delete_empty_directories, round_number)
@@ -652,12 +656,12 @@ class Maintenance:
         ]
         # A slow transfer is followed by another check, which must not start the same deletions again.
         must_purge = round_number <= progress.expired_round_count and (
-            round_number not in self._purged_rounds or bool(archived_blobs - retained_blobs)
+            round_number not in self._purged_rounds or bool(archived_blobs - undeleted_blobs)
         )
 
         async def archive_round(archiver: Archiver = archiver) -> None:
             if must_purge:
-                await archiver.delete_blobs(round_number, blobs - retained_blobs)
+                await archiver.delete_blobs(round_number, blobs - undeleted_blobs)
                 if not submissions and (reports := await archiver.list_records(round_number) - blobs):
                     lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
                     await archiver.delete_blobs(round_number, lost_submissions)

@@ -1,0 +1,167 @@
+"""Steady shares on real nodes: absences, a node's loss, lost references, a revert, a restore, retention and replay."""
+
+import asyncio
+import dataclasses
+import json
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.aggregation.definition import PoolDefinition
+from coframe.node.settings import read_settings, save_settings
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.rounds import RoundReport
+from coframe.replay.bundle import Bundle, get_blob_path
+from coframe.replay.history_checks import check_report
+from coframe.replay.verification import replay_bundle, replay_pool
+from coframe.storage.blobs.directory import get_submission_directory
+from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
+
+pytestmark = [pytest.mark.xdist_group("steady_shares"), pytest.mark.usefixtures("fixed_secrets")]
+
+PRESENT = "east", "north", "south"
+
+
+def create_open_definition() -> PoolDefinition:
+    definition = create_definition(local_steps=20, quorum=4)
+    config = replace(definition.config, gates=remove_gate_limits(definition.config.gates))
+    return dataclasses.replace(definition, config=config)
+
+
+def run_first_round(pool: LivePool) -> RoundReport:
+    """Later rounds close as soon as the sites of ``PRESENT`` have submitted."""
+    for name in (*PRESENT, "west"):
+        pool.add_site(name)
+    report = pool.run_round()
+    settings = "quorum=3", "deadline_s=1", "extension_s=200"
+    pool.run_command("configure", *(f"--set=rounds.{setting}" for setting in settings))
+    return report
+
+
+def list_pieces(pool: LivePool, blob: BlobRef) -> list[Path]:
+    directory = get_submission_directory(pool.cluster.get_node_directory(0).blobs_directory)
+    return list(directory.glob(f"{blob.round_number}/{blob.digest}*"))
+
+
+def restart_node(pool: LivePool, change: Callable[[], object]) -> None:
+    pool.run_coroutine(pool.cluster.stop_node(0))
+    change()
+    pool.cluster.start_node(0)
+    pool.run_coroutine(pool.cluster.wait_until_ready())
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
+    """``west`` is absent from round 2 on, except in round 4, which reverts. A node is lost during round 3."""
+    with start_pool(tmp_path_factory.mktemp("steady_shares"), create_open_definition(), 3) as pool:
+        run_first_round(pool)
+        pool.run_round(PRESENT)
+        pool.open_round()
+        pool.cluster.kill_node(0)
+        pool.finish_round(PRESENT)
+        pool.cluster.start_node(0)
+        pool.run_coroutine(pool.cluster.wait_until_ready())
+        pool.run_command("revert", 1)
+        pool.run_command("configure", "--set=rounds.quorum=4")
+        pool.run_round()
+        pool.run_command("configure", "--set=rounds.quorum=3")
+        pool.run_round(PRESENT)
+        pool.run_command("revoke", "west")
+        pool.run_round(PRESENT)
+        pool.run_command("export", pool.directory / "bundle")
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def reports(pool: LivePool) -> dict[int, RoundReport]:
+    bundle = Bundle(pool.directory / "bundle")
+    return {result.message.round_number: bundle.read_report(result.message) for result in bundle.results}
+
+
+def test_absent_site_is_filled_until_a_revert_or_its_revocation(reports: dict[int, RoundReport]) -> None:
+    assert [report.skip for report in reports.values()] == [None] * 6
+    fills = [report.review.fill_weights for report in reports.values()]
+    assert [list(weights or ()) for weights in fills] == [[], ["west"], ["west"], [], ["west"], []]
+    assert reports[3].list_fill_blobs()[0] == reports[1].submissions[-1].payload
+    assert (reports[4].shares, reports[4].record.shares_hash) == (UNSET, UNSET)
+    assert reports[5].list_fill_blobs()[0] == reports[4].submissions[-1].payload
+    assert reports[6].get_omitted_sites() == ("west",)
+    assert list(reports[6].get_next_history().shares.sites) == list(PRESENT)
+
+
+def test_record_names_the_shares_only_by_their_hash(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+    report, history = reports[3], Bundle(pool.directory / "bundle").history
+    assert report.record.shares_hash == hash_message(reports[2].get_next_history().shares)
+    assert b"west" not in encode_message(report.record) + encode_message(reports[4].record)
+    forged = replace(report, shares=replace(report.shares, rate=report.shares.rate + 1))
+    config = pool.call_api(lambda client: client.download_message(report.record.config, type(pool.definition.config)))
+    with pytest.raises(IntegrityError, match="the hash of the shares"):
+        check_report(history, history.results[2].message, forged, config)
+
+
+@pytest.mark.parametrize("first_round", [1, 3, 5])
+def test_replay_matches_from_any_round(pool: LivePool, reports: dict[int, RoundReport], first_round: int) -> None:
+    directory = pool.directory / f"bundle-{first_round}"
+    pool.run_command("export", directory, "--first-round", first_round)
+    live = pool.call_api(lambda client: replay_pool(client, 1, first_round=first_round))
+    for summary in (live, asyncio.run(replay_bundle(directory, 1))):
+        assert (summary.head_hash, summary.unchecked) == (hash_message(reports[6].revision), ())
+
+
+def test_site_replays_its_own_verdicts(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+    summary = json.loads(invoke_command("replay", "--credentials", pool.sites["east"].store.directory, "--json"))
+    assert summary["head_hash"] == hash_message(reports[6].revision)
+
+
+def test_backup_has_the_references(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+    pool.run_command("backup", directory := pool.directory / "backup")
+    assert all(get_blob_path(directory, blob).exists() for blob in reports[5].list_fill_blobs())
+
+
+def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_open_definition()) as pool:
+        reference = run_first_round(pool).submissions[-1].payload
+        blobs_directory = pool.cluster.get_node_directory(0).blobs_directory
+
+        def delete_reference() -> None:
+            for directory in blobs_directory.glob("working-*"):
+                shutil.rmtree(directory)
+            for path in list_pieces(pool, reference):
+                path.unlink()
+
+        restart_node(pool, delete_reference)
+        report = pool.run_round(PRESENT)
+        assert (report.skip, report.get_omitted_sites(), report.review.fill_weights) == (None, ("west",), UNSET)
+        summary = pool.call_api(lambda client: replay_pool(client, 1, first_round=2))
+        assert summary.unchecked == ("that round 2 could not read the reference delta of 'west'",)
+
+
+def test_retention_keeps_a_reference_while_a_retained_round_reads_it(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_open_definition()) as pool:
+        *others, reference = (submission.payload for submission in run_first_round(pool).submissions)
+        path = pool.cluster.get_node_directory(0).path
+        settings = read_settings(path)
+        storage = replace(settings.storage, retention_round_count=1)
+        restart_node(pool, lambda: save_settings(path, replace(settings, storage=storage)))
+        for _ in range(2):
+            report = pool.run_round(PRESENT)
+        wait_until(lambda: not any(list_pieces(pool, blob) for blob in others))
+        assert report.list_fill_blobs()[0] == reference
+        assert pool.call_api(lambda client: replay_pool(client, 1, first_round=3)).unchecked == ()
+        pool.run_command("revoke", "west")
+        pool.run_round(PRESENT)
+        wait_until(lambda: not list_pieces(pool, reference))
