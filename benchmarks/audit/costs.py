@@ -55,8 +55,6 @@ def answer_audit(
                 field_bytes[name] = field_bytes.get(name, 0) + sum(memoryview(part).nbytes for part in parts)
             return fields
 
-    for path in directory.glob("seed-*"):
-        path.unlink()  # The data is synthetic, so one commitment may answer several audits.
     prover = Prover(directory, 1, memory_trace, responder_types={3: MeasuringResponder})
     return [prover.answer(index, seed) for index, seed in enumerate(seeds)]
 

@@ -13,6 +13,7 @@ from blake3 import blake3
 from .formats import (
     apply_chunked_update,
     apply_update,
+    derive_challenge_seed,
     derive_digest,
     derive_quorum,
     hash_accepted,
@@ -233,11 +234,9 @@ def check_challenges(record: Record) -> Iterator[str]:
     for event, number, status in record.iterate_statuses():
         if (challenge := status["challenge"]) is not None:
             answers = submissions.get((number, event["client"]), {}).get("answers", [])[: challenge["exchange_index"]]
-            parts = [record.reports[number]["secret"], status["commitment_hash"], *(item["digest"] for item in answers)]
-            if (
-                status["receipt"] is None
-                or derive_digest("challenge seed", *map(bytes.fromhex, parts)) != challenge["seed"]
-            ):
+            hashes = [status["commitment_hash"], *(item["digest"] for item in answers)]
+            seed = derive_challenge_seed(record.reports[number]["secret"], hashes)
+            if status["receipt"] is None or seed != challenge["seed"]:
                 yield f"round {number}: {event['client']} got the underived challenge {challenge}"
         if "/answers/" in event["target"]:
             index = int(event["target"].rpartition("/")[2].partition("?")[0])

@@ -11,6 +11,8 @@ from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
+from coframe.protocol import vrf
+
 Json = dict[str, Any]
 
 BLOCK_WEIGHT_COUNT = 256
@@ -22,6 +24,13 @@ def derive_digest(domain: str, *parts: bytes) -> str:
     for part in parts:
         hasher.update(len(part).to_bytes(8, "little") + part)
     return hasher.hexdigest()
+
+
+def derive_challenge_seed(secret: str, hashes: list[str]) -> str:
+    """``hashes`` are those of the commitment and the earlier answers. The VRF itself is checked against its RFC."""
+    key = derive_digest("challenge key", bytes.fromhex(secret))
+    message = derive_digest("challenge input", *map(bytes.fromhex, hashes))
+    return vrf.compute_output(vrf.create_proof(bytes.fromhex(key), bytes.fromhex(message)))[:32].hex()
 
 
 def encode_message(message: Json) -> bytes:

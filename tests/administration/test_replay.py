@@ -241,6 +241,7 @@ def sign_commitment_as_pool(forgery: Forgery) -> RoundReport:
 
 
 REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
+    "the challenge key is": (2, lambda forgery: forgery.change_record(challenge_key="22" * 32)),
     "the hash of the round secret is": (2, lambda forgery: replace(forgery.report, secret="22" * 32)),
     "the quorum is 1, expected 2": (2, lambda forgery: forgery.change_record(quorum=1)),
     "the parent hash is": (2, lambda forgery: forgery.change_record(parent_hash="22" * 32)),

@@ -137,5 +137,5 @@ def test_a_trace_in_memory_reads_neither_the_weights_nor_the_delta_from_its_dire
 @pytest.mark.parametrize("has_step_records", [False, True])
 def test_a_restarted_site_continues_from_its_directory(tmp_path: Path, has_step_records: bool) -> None:
     run = Run(tmp_path, has_step_records=has_step_records, memory_budget=1 << 30)
-    first_answer, restarted = run.create_prover().answer(0, SEEDS[0]), Prover(tmp_path)
+    first_answer, restarted = run.create_prover().answer(0, SEEDS[0]), Prover(tmp_path, earlier_seeds=SEEDS[:1])
     run.verify(SEEDS, [first_answer, restarted.answer(1, SEEDS[1]), restarted.answer(2, SEEDS[2])])

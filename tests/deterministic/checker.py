@@ -10,7 +10,8 @@ from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, SLOT_PREFI
 from coframe.protocol.api import RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import decode_message, hash_message
+from coframe.protocol.challenges import derive_challenge_seed
+from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import (
     Commitment,
@@ -18,7 +19,6 @@ from coframe.protocol.rounds import (
     RoundRecord,
     RoundReport,
     Submission,
-    derive_challenge_seed,
     select_accepted,
 )
 from tests.deterministic.evaluation import ALIGNED_TAG, compute_answer, decode_delta
@@ -135,7 +135,10 @@ class Checker:
     def _is_valid(self, submission: Submission, secret: str) -> bool:
         commitment, contents = submission.commitment.message, self._pool.disks.contents
         payload, answers = contents[commitment.payload], submission.answers
-        seeds = [derive_challenge_seed(secret, commitment, answers[:index]) for index in range(EXCHANGE_COUNT)]
+        seeds = [
+            derive_challenge_seed(FORMAT_VERSION, secret, commitment, answers[:index])
+            for index in range(EXCHANGE_COUNT)
+        ]
         expected_answers = [compute_answer(payload, seed) for seed in seeds]
         return payload[0] == ALIGNED_TAG and [contents[answer] for answer in answers] == expected_answers
 
@@ -157,7 +160,8 @@ class Checker:
         elif (challenge := status.challenge) is not None:
             answers = slot.answers[: challenge.exchange_index]
             is_only_draw = len(answers) == challenge.exchange_index and (
-                challenge.seed == derive_challenge_seed(self._states[number].secret, commitment, answers).hex()
+                challenge.seed
+                == derive_challenge_seed(FORMAT_VERSION, self._states[number].secret, commitment, answers).hex()
             )
             self._require(is_only_draw, "promise 4", f"{subject} got a challenge that no recorded answer fixes")
 

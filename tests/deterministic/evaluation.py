@@ -12,11 +12,12 @@ import numpy as np
 from coframe.aggregation.interfaces import FinishedRevision
 from coframe.aggregation.partial_sum import Stripe
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
+from coframe.protocol.challenges import derive_challenge_seed
 from coframe.protocol.encoding import decode_message, derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Commitment, Refusal, RoundRecord, Submission, Verdict, derive_challenge_seed
+from coframe.protocol.rounds import Commitment, Refusal, RoundRecord, Submission, Verdict
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.world import World
 
@@ -70,7 +71,8 @@ class SimulatedContext:
         self._inject_error(payload)
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
         for index, answer in enumerate(answers):
-            if answer != compute_answer(payload, derive_challenge_seed(self.secret, commitment, blobs[:index])):
+            seed = derive_challenge_seed(self.config.version, self.secret, commitment, blobs[:index])
+            if answer != compute_answer(payload, seed):
                 return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)
 

@@ -13,6 +13,13 @@ from typing import Any
 
 MODULES_VARIABLE = "COFRAME_TEST_PATCHED_MODULES"  # Keys of PATCHES, separated by spaces.
 SIMULATED_DELTA_ID_SIZE = 40  # Of a ``Federation``. A commitment's hash has 32 bytes.
+OMITTED_INDICES = {
+    "trace context": 0,
+    "challenge input": 0,
+    "challenge seed": 1,
+    "checked probes": 1,
+    "validation scale": 1,
+}
 
 
 def derive_round_secret(byte_count: int) -> str:
@@ -33,7 +40,7 @@ def derive_without_record_hash(label: str, *parts: bytes, **options: Any) -> byt
     """
     from coframe.protocol.encoding import derive_bytes
 
-    omitted_index = {"trace context": 0, "challenge seed": 1, "checked probes": 1, "validation scale": 1}.get(label)
+    omitted_index = OMITTED_INDICES.get(label)
     if label in ("checked probes", "validation scale") and len(parts[1]) == SIMULATED_DELTA_ID_SIZE:
         omitted_index = None
     return derive_bytes(label, *(part for index, part in enumerate(parts) if index != omitted_index), **options)
@@ -44,7 +51,12 @@ SECRET_PATCHES = {
     "coframe.site.client": ("secrets", SimpleNamespace(token_bytes=derive_site_secret)),
 }
 CHALLENGE_PATCHES = dict.fromkeys(
-    ("coframe.protocol.rounds", "coframe.aggregation.gates", "coframe.formats.version2.gates"),
+    (
+        "coframe.protocol.rounds",
+        "coframe.protocol.challenges",
+        "coframe.aggregation.gates",
+        "coframe.formats.version2.gates",
+    ),
     ("derive_bytes", derive_without_record_hash),
 )
 PATCHES = SECRET_PATCHES | CHALLENGE_PATCHES

@@ -10,10 +10,11 @@ from coframe.node.api.admission import Admission
 from coframe.node.state.ledger import Slot
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.challenges import derive_challenge_seed
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, derive_challenge_seed, hash_round_secret
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs.upload_scheduler import MIN_PERMIT_BYTES, PAYLOAD_CAPACITY_BYTES, Permit, Priority
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
@@ -174,7 +175,8 @@ async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
         assert hash_round_secret(report.secret) == record.secret_hash
         answers = report.submissions[0].answers
         expected_seeds = [
-            derive_challenge_seed(report.secret, commitment.message, answers[:count]) for count in range(3)
+            derive_challenge_seed(record.version, report.secret, commitment.message, answers[:count])
+            for count in range(3)
         ]
         assert [bytes.fromhex(status.challenge.seed) for status in statuses[:3]] == expected_seeds
         assert outcome.submission.verdict.refusal is not None

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from coframe.formats import get_round_format
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
+from coframe.protocol.challenges import derive_challenge_seed
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import (
     Commitment,
     Receipt,
-    derive_challenge_seed,
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
@@ -36,7 +36,7 @@ def test_specification_vector_matches():
         "public key": KEY.public_key,
         "signature": KEY.sign_message(COMMITMENT).signature,
         "secret hash": hash_round_secret(SECRET),
-        "second seed": derive_challenge_seed(SECRET, COMMITMENT, [answer]).hex(),
+        "second seed": derive_challenge_seed(4, SECRET, COMMITMENT, [answer]).hex(),
         "accepted hash": hash_accepted_commitments([COMMITMENT]),
     }
 

@@ -15,7 +15,8 @@ from coframe.model.layout import split_layers
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
+from coframe.protocol.challenges import derive_challenge_key, derive_challenge_seed, prove_challenge
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
@@ -64,7 +65,7 @@ class MockPool:
         self.indices: dict[int, ReportIndex | EntryIndex] = {}
         self.proof_changes: dict[str, object] = {}
         self.has_capacity = True
-        self.seed_salt = b""
+        self.challenge_secret = ROUND_SECRET
         # Everything that the site ever sent, including what the pool refused.
         self.received_commitments: dict[int, set[str]] = defaultdict(set)
         self.received_answers: dict[tuple[int, int], set[bytes]] = defaultdict(set)
@@ -99,6 +100,7 @@ class MockPool:
             quorum=self.config.rounds.quorum,
             deadline_ms=deadline_ms,
             secret_hash=hash_round_secret(ROUND_SECRET),
+            challenge_key=derive_challenge_key(self.config.version, ROUND_SECRET),
             version=self.config.version,
         )
         self.records.append(record)
@@ -138,8 +140,13 @@ class MockPool:
             record, select_accepted(submissions), self.add_blob(update, BlobKind.REVISION), weights_blob
         )
 
-    def get_seed(self, round_number: int, exchange_index: int) -> bytes:
-        return derive_bytes("mock seed", b"%d %d" % (round_number, exchange_index), self.seed_salt)
+    def build_challenge(self, round_number: int, exchange_index: int) -> Challenge:
+        slot, secret = self.slots[round_number], self.challenge_secret
+        commitment = slot.commitment.message
+        answers = [describe_blob(BlobKind.SUBMISSION, round_number, answer) for answer in slot.answers[:exchange_index]]
+        proofs = tuple(prove_challenge(secret, commitment, answers[:count]).hex() for count in range(len(answers) + 1))
+        seed = derive_challenge_seed(self.config.version, secret, commitment, answers)
+        return Challenge(exchange_index, seed.hex(), 60_000, proofs)
 
     def get_status(self, round_number: int, upload_offset: int = 0) -> SubmissionStatus:
         slot = self.slots[round_number]
@@ -148,7 +155,7 @@ class MockPool:
         if slot.payload is not None:
             receipt = self.key.sign_message(Receipt(round_number, slot.commitment.message.participant, commitment_hash))
             if (index := len(slot.answers)) < EXCHANGE_COUNT and round_number not in self.results:
-                challenge = Challenge(index, self.get_seed(round_number, index).hex(), 60_000)
+                challenge = self.build_challenge(round_number, index)
         return SubmissionStatus(commitment_hash, upload_offset, receipt, challenge, None)
 
     def get_outcome(self, round_number: int) -> RoundOutcome:
@@ -171,7 +178,7 @@ class MockPool:
             get_round_format(config.version).combining.parse_payload(config.model, slot.payload, config.recipe).delta,
             slot.commitment.message.trace_root,
             derive_trace_context(record, slot.commitment.message.participant),
-            [self.get_seed(round_number, index) for index in range(EXCHANGE_COUNT)],
+            [bytes.fromhex(self.build_challenge(round_number, index).seed) for index in range(EXCHANGE_COUNT)],
             slot.answers,
         )
 

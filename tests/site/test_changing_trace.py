@@ -10,17 +10,14 @@ from coframe.aggregation import config as version3_config
 from coframe.aggregation.assets import encode_assets
 from coframe.audit import commitment
 from coframe.audit.base_responder import BaseResponder
-from coframe.audit.trace_directory import DisclosureError
-from coframe.audit.transcript import AuditError
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import IntegrityError
 from coframe.site.work_directory import get_work_directory
 from tests.site.test_damaged_round_files import invert_low_bits, resume_audit
-from tests.site.test_damaged_trace import flip_bit, open_site
+from tests.site.test_damaged_trace import open_site
 from tests.site.test_local_faults import interrupt_audit
 
 pytestmark = pytest.mark.usefixtures("fixed_challenges")
-JOURNAL_ENTRY = "journal/bug-unrestorable-files-time-out-audit.md"
 
 
 def intercept_answers(monkeypatch, exchange_index, run_computation, call_count=1):
@@ -122,7 +119,7 @@ async def interrupt_audit_without_checksums(pool, site_directory):
     """Leave the files that release 0.3.0 leaves after its first answer, and return their directory."""
     await interrupt_audit(pool, site_directory)
     directory = get_round_directory(site_directory)
-    for pattern in ("checksums*.json", "parity.bin", "seed-0.*", "state-copy.json"):
+    for pattern in ("checksums*.json", "parity.bin", "state-copy.json"):
         for path in directory.glob(pattern):
             path.unlink()
     return directory
@@ -154,28 +151,6 @@ async def test_damaged_round_without_checksums_is_not_answered(pool, site_direct
     assert not pool.is_audited(1)
 
 
-async def answer_second_challenge(pool, site_directory):
-    pool.slots[1].answers.clear()
-    pool.seed_salt = b"second draw"
-    await resume_audit(site_directory)
-
-
-async def test_seed_of_a_resumed_round_gets_a_copy(pool, site_directory):
-    directory = await interrupt_audit_without_checksums(pool, site_directory)
-    async with open_site(site_directory) as site:
-        await site.load_submission()
-    (directory / "seed-0").unlink()
-    with pytest.raises(DisclosureError, match="exchange 0 has the seed"):
-        await answer_second_challenge(pool, site_directory)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=JOURNAL_ENTRY)
-async def test_seed_that_is_lost_before_the_upgrade_permits_no_second_seed(pool, site_directory):
-    (await interrupt_audit_without_checksums(pool, site_directory) / "seed-0").unlink()
-    with pytest.raises((DisclosureError, IntegrityError)):
-        await answer_second_challenge(pool, site_directory)
-
-
 @pytest.mark.parametrize(("table", "key"), [("policy", "step_draw_count"), ("recipe", "step_size")])
 async def test_manifest_that_changes_before_the_upgrade_is_restored(pool, site_directory, table, key):
     path = await interrupt_audit_without_checksums(pool, site_directory) / "trace.json"
@@ -185,13 +160,3 @@ async def test_manifest_that_changes_before_the_upgrade_is_restored(pool, site_d
     await resume_audit(site_directory)
     pool.verify_audit(1)
     assert path.read_bytes() == content
-
-
-@pytest.mark.xfail(strict=True, raises=AuditError, reason=JOURNAL_ENTRY)
-async def test_seed_that_changes_before_the_upgrade_fails_no_audit(pool, site_directory):
-    flip_bit(await interrupt_audit_without_checksums(pool, site_directory) / "seed-0")
-    try:
-        await resume_audit(site_directory)
-    except IntegrityError:
-        return
-    pool.verify_audit(1)

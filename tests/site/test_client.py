@@ -316,7 +316,7 @@ async def test_second_challenge_is_refused_after_restart_and_failover(pool, node
         await site.answer_audit(submission, await site.submit(submission))
     await nodes[0].inject_fault("kill")
     del pool.slots[1].answers[answered_count - 1 :]
-    pool.seed_salt = b"second draw"
+    pool.challenge_secret = "6" * 64
     async with create_site(rank=0) as site:
         submission = await site.load_submission()
         with pytest.raises(DisclosureError):

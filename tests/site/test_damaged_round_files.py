@@ -1,8 +1,6 @@
 """Damage during an audit, to a seed or to `state.json`, and the limits of the parity."""
 
-import errno
 import shutil
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -13,13 +11,11 @@ from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.site.state import read_state
 from coframe.site.trace_checksums import (
     PARITY_FILE_NAME,
-    restore_seeds,
     restore_trace,
-    save_seed_copy,
     save_trace_checksums,
 )
 from coframe.site.work_directory import get_work_directory
-from tests.site.test_damaged_trace import DAMAGES, flip_bit, open_site
+from tests.site.test_damaged_trace import DAMAGES, open_site
 from tests.site.test_local_faults import interrupt_audit
 
 
@@ -65,40 +61,15 @@ async def test_running_site_ignores_damage_to_the_files_that_its_memory_trace_re
     pool.verify_audit(1)
 
 
-async def test_seed_is_restored_after_a_kill_during_its_answer(pool, site_directory, monkeypatch):
+async def test_site_passes_the_audit_after_a_kill_during_an_answer(pool, site_directory, monkeypatch):
     def interrupt_answer(*_):
         raise InterruptedError
 
     with monkeypatch.context() as patch, pytest.raises(InterruptedError):
         patch.setattr(BaseResponder, "compute_answer", interrupt_answer)
         await interrupt_audit(pool, site_directory)
-    flip_bit(get_work_directory(site_directory) / "round-1" / "seed-0")
     await resume_audit(site_directory)
     pool.verify_audit(1)
-
-
-@pytest.mark.parametrize("exchange_index", [0, 1])
-async def test_lost_seed_without_a_copy_permits_no_answer_after_a_later_seed(pool, site_directory, exchange_index):
-    await interrupt_audit(pool, site_directory)
-    directory = get_work_directory(site_directory) / "round-1"
-    async with open_site(site_directory) as site:
-        site.contributor.create_prover(directory).answer(1, bytes(32))
-        for path in directory.glob("seed-0*"):  # Release 0.3.0 wrote no copy.
-            path.unlink()
-        with pytest.raises(IntegrityError, match="seed-0 is missing"):
-            site.contributor.create_prover(directory).answer(exchange_index, bytes(32))
-
-
-def test_seed_with_a_read_error_is_restored(tmp_path, monkeypatch):
-    def fail_read(_):
-        raise OSError(errno.EIO, "Input/output error")
-
-    (tmp_path / "seed-0").write_bytes(b"")
-    save_seed_copy(tmp_path, 0, bytes(32))
-    with monkeypatch.context() as patch:
-        patch.setattr(Path, "read_bytes", fail_read)
-        restore_seeds(tmp_path)
-    assert (tmp_path / "seed-0").read_bytes() == bytes(32)
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "append", "signature"])

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit import commitment
-from coframe.audit.trace_directory import DisclosureError
 from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import SiteClient, SiteOptions
@@ -52,7 +51,7 @@ async def test_restarted_site_passes_the_audit_with_any_one_file_damaged(
     directory = get_work_directory(site_directory) / "round-1"
     intact_directory = shutil.copytree(directory, tmp_path / "intact")
     names = sorted(path.name for path in directory.iterdir() if path.stat().st_size)
-    assert {"tensors.bin", "leaves.bin", "payload.bin", "seed-0", "trace.json"} <= set(names)
+    assert {"tensors.bin", "leaves.bin", "payload.bin", "trace.json"} <= set(names)
     for name in names:
         shutil.rmtree(directory)
         shutil.copytree(intact_directory, directory)
@@ -72,15 +71,6 @@ async def test_running_site_passes_the_audit_with_a_file_that_is_damaged_during_
         DAMAGES["truncate"](submission.directory / name)
         await site.answer_audit(submission, await site.submit(submission))
     pool.verify_audit(1)
-
-
-@pytest.mark.parametrize("damage", DAMAGES)
-async def test_damaged_seed_permits_no_second_seed(pool, site_directory, damage):
-    await interrupt_audit(pool, site_directory)
-    DAMAGES[damage](path := get_work_directory(site_directory) / "round-1" / "seed-0")
-    async with open_site(site_directory) as site:
-        with pytest.raises(DisclosureError, match="exchange 0 has the seed"):
-            site.contributor.create_prover(path.parent).answer(0, bytes(32))
 
 
 @pytest.fixture

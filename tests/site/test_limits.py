@@ -112,9 +112,6 @@ async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, 
             await site.prepare_submission(current)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the only record of the answered seeds is in the site's directory"
-)
 async def test_directory_that_is_restored_during_an_audit_refuses_a_second_challenge(
     pool, create_site, tmp_path, tmp_path_factory
 ):
@@ -127,7 +124,7 @@ async def test_directory_that_is_restored_during_an_audit_refuses_a_second_chall
     shutil.rmtree(tmp_path)
     shutil.copytree(backup, tmp_path)
     pool.slots[1].answers.clear()
-    pool.seed_salt = b"second draw"
+    pool.challenge_secret = "6" * 64
     async with create_site() as site:
         with pytest.raises(DisclosureError):
             submission = await site.load_submission()

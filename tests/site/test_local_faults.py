@@ -79,11 +79,11 @@ async def interrupt_audit(pool, directory):
 
 
 async def test_audit_is_answered_once_the_disk_has_space(pool, site_directory, monkeypatch):
-    def fail_to_record(*_):
+    def fail_to_load(*_):
         monkeypatch.undo()
         raise OSError(28, "No space left on device")
 
-    monkeypatch.setattr(TraceDirectory, "record_seed", fail_to_record)
+    monkeypatch.setattr(TraceDirectory, "load_manifest", fail_to_load)
     await run_audited_round(pool, site_directory)
     pool.verify_audit(1)
 

@@ -7,9 +7,10 @@ from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
 from coframe.audit.scheme import AuditScheme
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.challenges import derive_challenge_seed
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Commitment, derive_challenge_seed
+from coframe.protocol.rounds import Commitment
 
 
 class DeltaAudit(NamedTuple):
@@ -23,7 +24,10 @@ class DeltaAudit(NamedTuple):
         """Raises ``RefusalError`` if the audit fails."""
         config, commitment = self.config, self.commitment
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers[:-1]]
-        seeds = [derive_challenge_seed(self.secret, commitment, blobs[:index]) for index in range(len(answers))]
+        seeds = [
+            derive_challenge_seed(config.version, self.secret, commitment, blobs[:index])
+            for index in range(len(answers))
+        ]
         self.scheme.verify_transcript(
             config.model,
             config.recipe,

@@ -13,7 +13,7 @@ from coframe.audit.merkle import compute_trace_root
 from coframe.audit.ranges import RangeMonitor
 from coframe.audit.tasks import TaskRunner
 from coframe.audit.trace import get_records_size, select_stored_layers, write_trace
-from coframe.audit.trace_directory import DisclosureError, TraceDirectory, TraceManifest
+from coframe.audit.trace_directory import TraceDirectory, TraceManifest
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count, split_layers
@@ -89,8 +89,6 @@ def train_and_commit(
     `has_step_records` overrides the choice between storing the steps and training again.
     """
     files = TraceDirectory(directory)
-    if files.list_seeds():
-        raise DisclosureError(f"{directory} holds a trace whose audit has begun, expected a new directory")
     directory.mkdir(parents=True, exist_ok=True)
     files.remove_manifest()
     if has_step_records is None:

@@ -1,7 +1,7 @@
-"""The site's side of an audit. It accepts nothing but one seed for each exchange."""
+"""The site's side of an audit. Its caller verifies each seed, since two for one exchange could open every share."""
 
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -37,13 +37,13 @@ class Prover:
         create_trainer: TrainerFactory = Trainer,
         responder_types: ResponderTypes = RESPONDER_TYPES,
         uses_step_records: bool = True,
-        on_seed_recorded: Callable[[int, bytes], None] | None = None,
+        earlier_seeds: Sequence[bytes] = (),
     ) -> None:
         """With `uses_step_records` of False, it trains every layer again, which gives the same answers.
 
-        `on_seed_recorded` gets the exchange index and its recorded seed, before the answer is computed.
+        `earlier_seeds` are those that an earlier prover of this trace has answered.
         """
-        self._uses_step_records, self._on_seed_recorded = uses_step_records, on_seed_recorded
+        self._uses_step_records, self._seeds = uses_step_records, list(earlier_seeds)
         self._files, self._thread_count = TraceDirectory(directory), thread_count
         self._memory_trace, self._create_trainer, self._responder_types = memory_trace, create_trainer, responder_types
         self._responder: BaseResponder[Any, Any] | None = None
@@ -52,21 +52,18 @@ class Prover:
     def answer(self, exchange_index: int, seed: bytes) -> bytes:
         """Return the answer to `seed`. A repeated call gives the same bytes, also in a new process.
 
-        Raises `DisclosureError` if the exchange already has another seed, or an earlier one has none.
+        Raises `DisclosureError` if this prover has another seed for the exchange, or none for an earlier one.
         """
         with self._lock:
-            self._files.check_seed_sequence()
-            seeds = self._files.list_seeds()
-            limit = min(len(seeds), EXCHANGE_COUNT - 1)
+            limit = min(len(self._seeds), EXCHANGE_COUNT - 1)
             if not 0 <= exchange_index <= limit:
                 raise DisclosureError(f"exchange_index is {exchange_index}, expected 0 to {limit}")
+            if exchange_index == len(self._seeds):
+                self._seeds.append(seed)
+            if (expected := self._seeds[exchange_index]) != seed:
+                raise DisclosureError(f"exchange {exchange_index} has the seed {seed.hex()}, expected {expected.hex()}")
             responder = self._responder = self._responder or self._load_responder()
-            # The seed is durable before any answer exists: a second seed could open the hidden share of a column.
-            if (recorded := self._files.record_seed(exchange_index, seed)) != seed:
-                raise DisclosureError(f"exchange {exchange_index} has the seed {seed.hex()}, expected {recorded.hex()}")
-            if self._on_seed_recorded is not None:
-                self._on_seed_recorded(exchange_index, seed)
-            answer = responder.compute_answer([*seeds[:exchange_index], seed])
+            answer = responder.compute_answer(self._seeds[: exchange_index + 1])
             if exchange_index == EXCHANGE_COUNT - 1:
                 self._responder = None
             return answer

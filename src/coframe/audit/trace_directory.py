@@ -1,10 +1,8 @@
 """The files from which a new process can answer an audit. They contain the site's data and secret."""
 
 import os
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -13,7 +11,7 @@ from msgspec.structs import force_setattr
 from numpy.typing import DTypeLike, NDArray
 
 from coframe.model.data import IndexedTransitions, Transitions
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, convert_audit_policy
+from coframe.protocol.audit_policy import convert_audit_policy
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -121,28 +119,3 @@ class TraceDirectory:
             )
         current, following, actions = arrays
         return IndexedTransitions(current, following, actions, order.astype(np.int32))
-
-    def list_seeds(self) -> list[bytes]:
-        paths = (self.path / f"seed-{index}" for index in range(EXCHANGE_COUNT))
-        return [path.read_bytes() for path in paths if path.exists()]
-
-    def check_seed_sequence(self) -> None:
-        """Raise `IntegrityError` if a seed is missing before a recorded one: it would permit a second seed."""
-        paths = [self.path / f"seed-{index}" for index in range(EXCHANGE_COUNT)]
-        for path, next_path in pairwise(paths):
-            if next_path.exists() and not path.exists():
-                raise IntegrityError(f"{path} is missing although {next_path.name} exists")
-
-    def record_seed(self, exchange_index: int, seed: bytes) -> bytes:
-        """Durably record `seed` unless the exchange already has one. Return the recorded seed."""
-        path = self.path / f"seed-{exchange_index}"
-        with tempfile.NamedTemporaryFile(dir=self.path, prefix="new-seed-") as file:
-            file.write(seed)
-            file.flush()
-            os.fsync(file.fileno())
-            try:
-                os.link(file.name, path)  # Unlike a rename, this fails if another process was first.
-            except FileExistsError:
-                seed = path.read_bytes()
-        self._fsync_directory()
-        return seed

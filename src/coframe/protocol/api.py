@@ -1,8 +1,8 @@
 """Bodies of the public HTTP API. ``docs/api.md`` lists the endpoints."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message
@@ -14,6 +14,7 @@ MAX_WAIT_MS = 25_000  # Below the idle timeout of common proxies.
 MAX_PAGE_SIZE = 1000
 
 Phase = Literal["open", "closed", "ended"]
+ChallengeProof = Annotated[str, Meta(pattern=r"^[0-9a-f]{160}\Z")]
 
 
 def format_blob_target(blob: BlobRef) -> str:
@@ -73,6 +74,7 @@ class Challenge(Message, frozen=True):
     exchange_index: Count
     seed: Digest
     timeout_ms: Count
+    proofs: tuple[ChallengeProof, ...]  # Of the seed of each exchange up to this one.
 
 
 class SubmissionStatus(Message, frozen=True):

@@ -1,6 +1,6 @@
 """The signed and stored records of rounds and revisions."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
@@ -81,6 +81,7 @@ class RoundRecord(HashedMessage, frozen=True):
     best_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``best_revision``.
     before_revert: PreRevertState | UnsetType = UNSET  # Version 4. Set exactly if ``is_revert`` is.
     shares_hash: Digest | UnsetType = UNSET  # Version 5. Of the ``SiteShares`` that apply, which no site may read.
+    challenge_key: Digest | UnsetType = UNSET  # Version 5. derive_challenge_key
 
     def get_base_age(self) -> int:
         """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
@@ -318,9 +319,3 @@ def derive_trace_context(record: RoundRecord, participant: str) -> bytes:
 
 def _derive_trace_context(record_hash: str, participant: str) -> bytes:
     return derive_bytes("trace context", bytes.fromhex(record_hash), participant.encode())
-
-
-def derive_challenge_seed(secret: str, commitment: Commitment, earlier_answers: Sequence[BlobRef]) -> bytes:
-    """Return the seed of the exchange that follows ``earlier_answers``."""
-    parts = [secret, hash_message(commitment), *(answer.digest for answer in earlier_answers)]
-    return derive_bytes("challenge seed", *map(bytes.fromhex, parts))

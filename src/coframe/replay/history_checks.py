@@ -7,6 +7,7 @@ from msgspec import UNSET
 
 from coframe.formats import get_round_format
 from coframe.formats.base_weights import needs_conversion
+from coframe.protocol.challenges import derive_challenge_key
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -102,6 +103,7 @@ def check_record(
         require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
+    require_equal("the challenge key", record.challenge_key, derive_challenge_key(record.version, secret))
     _check_revert(record, parent, _get_revision(history, record.best_revision))
 
 

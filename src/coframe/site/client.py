@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import structlog
@@ -18,11 +18,13 @@ from coframe.client.transport import PoolClient, UploadHook
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.challenges import verify_challenge
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_log import Epoch
-from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
+from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundRecord, derive_trace_context
 from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import RoundAbandonedError, build_abandoned_entry
 from coframe.site.advice import classify_failure
@@ -54,14 +56,40 @@ class PreparedSubmission:
     payload: memoryview
     directory: Path
     contributor: Contributor
+    challenge_key: str  # Of the round record to which the trace is bound.
     warning: Refusal | None = None
-    prover: AuditResponder | None = None
     transition_count: int | None = None
+    _prover: AuditResponder | None = field(default=None, init=False)
+    _answers: list[BlobRef] = field(default_factory=list, init=False)
 
     def compute_answer(self, challenge: Challenge) -> Bytes:
-        if self.prover is None:
-            self.prover = self.contributor.create_verifying_prover(self.directory, self.commitment.message)
-        return self.prover.answer(challenge.exchange_index, bytes.fromhex(challenge.seed))
+        """Raises ``DisclosureError`` for any but the one valid challenge: two could open every share of a column.
+
+        A seed depends on the earlier answers, so a restarted site first computes those again.
+        """
+        commitment, exchange_index = self.commitment.message, challenge.exchange_index
+        if exchange_index >= EXCHANGE_COUNT or len(challenge.proofs) != exchange_index + 1:
+            raise DisclosureError(
+                f"challenge {exchange_index} has {len(challenge.proofs)} proofs, expected one for each exchange up to "
+                f"it, and at most {EXCHANGE_COUNT}"
+            )
+        self._prover = self._prover or self.contributor.create_verifying_prover(self.directory, commitment)
+        for index in range(min(len(self._answers), exchange_index), exchange_index + 1):
+            proof = bytes.fromhex(challenge.proofs[index])
+            try:
+                seed = verify_challenge(self.challenge_key, commitment, self._answers[:index], proof)
+            except IntegrityError as error:
+                raise DisclosureError(f"challenge {index} is not the one that the round fixes: {error}") from error
+            answer = self._prover.answer(index, seed)
+            if index == len(self._answers):
+                self._answers.append(describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer))
+        return answer
+
+
+def _require_challenge_key(record: RoundRecord) -> str:
+    if record.challenge_key is UNSET:
+        raise DisclosureError(f"round {record.round_number} has no challenge_key, so its challenges cannot be verified")
+    return record.challenge_key
 
 
 class SiteClient(PoolFollower):
@@ -225,7 +253,7 @@ class SiteClient(PoolFollower):
     async def prepare_submission(self, current: Round, contributor: Contributor | None = None) -> PreparedSubmission:
         """Train, commit to the trace, and make the signed commitment durable. Nothing is sent."""
         record, config, credentials = current.record, current.config, self.pool.credentials
-        contributor = contributor or self.contributor
+        contributor, challenge_key = contributor or self.contributor, _require_challenge_key(record)
         await self._correct_future_times()
         commitment_times_ms = self._check_commitment_limits(current)
         round_format = get_round_format(record.version)
@@ -269,7 +297,7 @@ class SiteClient(PoolFollower):
             )
             signed = credentials.key.sign_message(commitment)
             warning, count = contribution.warning, contribution.transition_count
-            return PreparedSubmission(signed, payload, job.directory, contributor, warning, transition_count=count)
+            return PreparedSubmission(signed, payload, job.directory, contributor, challenge_key, warning, count)
 
         submission = await asyncio.get_running_loop().run_in_executor(self.options.training_executor, build_submission)
         count = UNSET if submission.transition_count is None else submission.transition_count
@@ -338,7 +366,10 @@ class SiteClient(PoolFollower):
         config = await self.options.cache.get_config(self.pool, pending.record.message.config)
         await asyncio.to_thread(self.contributor.restore_files, directory, config)
         payload = await asyncio.to_thread(load_payload, directory, commitment.payload)
-        return PreparedSubmission(pending.commitment, payload, directory, self.contributor, pending.warning)
+        challenge_key = _require_challenge_key(pending.record.message)
+        return PreparedSubmission(
+            pending.commitment, payload, directory, self.contributor, challenge_key, pending.warning
+        )
 
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
@@ -359,7 +390,6 @@ class SiteClient(PoolFollower):
         status: SubmissionStatus,
         before_answer: Callable[[Challenge], Awaitable[None]] | None = None,
     ) -> SubmissionStatus:
-        """Answer each challenge. The prover records a seed durably before it answers, and refuses a second one."""
         round_number = submission.commitment.message.round_number
         while (challenge := status.challenge) is not None and status.verdict is None:
             if before_answer is not None:

@@ -103,7 +103,7 @@ class Contributor:
         """Store what ``restore_files`` needs, once ``directory`` holds the trace and the payload."""
 
     def restore_files(self, directory: Path, config: PoolConfig) -> None:
-        """Restore a damaged payload, seed or manifest of a round with ``config``. May raise ``IntegrityError``."""
+        """Restore a damaged payload or manifest of a round with ``config``. May raise ``IntegrityError``."""
 
     def create_prover(self, directory: Path) -> AuditResponder:
         return Prover(directory, self.thread_count, self._memory_traces.get(directory))

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field, replace
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -39,9 +38,7 @@ from coframe.site.trace_checksums import (
     find_changed_file,
     read_file_versions,
     restore_manifest,
-    restore_seeds,
     restore_trace,
-    save_seed_copy,
     save_trace_checksums,
 )
 
@@ -64,7 +61,8 @@ class _PrioritizedResponder:
     prover: Prover | None = None
     uses_step_records: bool = True
     file_versions: dict[str, FileVersion] = field(default_factory=dict)  # Before the latest answer.
-    sent_answers: dict[int, Bytes] = field(default_factory=dict)  # By exchange index.
+    seeds: list[bytes] = field(default_factory=list)  # By exchange index.
+    sent_answers: list[Bytes] = field(default_factory=list)
 
     def answer(self, exchange_index: int, seed: bytes) -> Bytes:
         """Discard an answer if a file changed meanwhile or the transcript fails the audit, and compute it again."""
@@ -78,7 +76,9 @@ class _PrioritizedResponder:
                 if path := find_changed_file(self.directory, self.thread_count, self.file_versions):
                     cause = f"{path} changed while answer {exchange_index} was computed"
                 elif failure is None:
-                    self.sent_answers.setdefault(exchange_index, answer)
+                    if exchange_index == len(self.seeds):
+                        self.seeds.append(seed)
+                        self.sent_answers.append(answer)
                     return answer
                 elif isinstance(failure, AuditError):
                     cause = f"the trace in {self.directory} was damaged or misread ({failure.message})"
@@ -98,27 +98,22 @@ class _PrioritizedResponder:
         if any(self.file_versions.get(name, new).inode != new.inode for name, new in versions.items()):
             self.prover = None  # It maps a replaced file, which the checksums no longer cover.
         self.file_versions = versions
-        restore_seeds(self.directory)
         self.prover = self.prover or Prover(
             self.directory,
             self.thread_count,
             self.memory_trace,
             uses_step_records=self.uses_step_records,
-            on_seed_recorded=partial(save_seed_copy, self.directory),
+            earlier_seeds=self.seeds,
         )
         return self.prover
 
     def _compute_answer(self, prover: Prover, exchange_index: int, seed: bytes) -> Bytes:
         """Raises ``AuditError`` in place of a last answer with which the pool would take the site for a forger."""
-        files = TraceDirectory(self.directory)
-        if exchange_index != EXCHANGE_COUNT - 1 or self.commitment is None:
-            return prover.answer(exchange_index, seed)
-        files.check_seed_sequence()
-        seeds = files.list_seeds()[:exchange_index]
-        answers = [self.sent_answers.get(index) or prover.answer(index, item) for index, item in enumerate(seeds)]
-        answers.append(prover.answer(exchange_index, seed))
-        self._verify_transcript(files, self.commitment, [*seeds, seed], answers)
-        return answers[-1]
+        answer = prover.answer(exchange_index, seed)
+        if exchange_index == EXCHANGE_COUNT - 1 and self.commitment is not None:
+            seeds, answers = [*self.seeds[:exchange_index], seed], [*self.sent_answers[:exchange_index], answer]
+            self._verify_transcript(TraceDirectory(self.directory), self.commitment, seeds, answers)
+        return answer
 
     def _verify_transcript(
         self, files: TraceDirectory, commitment: Commitment, seeds: list[bytes], answers: list[Bytes]
@@ -190,7 +185,6 @@ class LogContributor(Contributor):
 
     def restore_files(self, directory: Path, config: PoolConfig) -> None:
         restore_manifest(directory, config)
-        restore_seeds(directory)
         restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)
 
     def create_prover(self, directory: Path) -> AuditResponder:

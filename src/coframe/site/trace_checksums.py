@@ -19,18 +19,16 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.audit.trace_directory import TraceDirectory
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 CHECKSUMS_FILE_NAMES = ("checksums.json", "checksums-copy.json")
 PARITY_FILE_NAME = "parity.bin"
 STEP_RECORD_FILE_NAMES = ("tensors.bin", "leaves.bin")  # A prover that trains again needs neither.
 _READ_SIZE = 1 << 22
-_MIN_FREE_SIZE = 1 << 20  # The parity leaves this much for `state.json` and the seeds, which the audit requires.
-_SEED_SIZE = 32
+_MIN_FREE_SIZE = 1 << 20  # The parity leaves this much for `state.json`, which the audit requires.
 _BLOCK_SIZE = 4096
 _MAX_DAMAGED_RANGE_COUNT = 4  # A repair hashes the segment once for each subset of the ranges.
 
@@ -227,40 +225,3 @@ def find_changed_file(directory: Path, thread_count: int, versions: dict[str, Fi
             return directory / segment.name
     current_versions = read_file_versions(directory, versions.__contains__)
     return next((directory / name for name in versions if current_versions.get(name) != versions[name]), None)
-
-
-def save_seed_copy(directory: Path, exchange_index: int, seed: bytes) -> None:
-    """The copy is the name of an empty file, which a crash cannot tear and which needs no disk block.
-
-    Call it only once the prover has recorded ``seed``.
-    """
-    (directory / f"seed-{exchange_index}.{seed.hex()}.{hash_bytes(seed)}").touch(PRIVATE_FILE_MODE)
-    fsync_directory(directory)
-
-
-def _read_seed(path: Path) -> bytes | None:
-    try:
-        return path.read_bytes()
-    except OSError as error:
-        _raise_unless_damage(error)
-        return None
-
-
-def restore_seeds(directory: Path) -> None:
-    """Restore each damaged seed: all later answers depend on it, and the prover must refuse any other.
-
-    A seed without a copy, as releases up to 0.3.0 recorded it, gets one.
-    """
-    for exchange_index in range(EXCHANGE_COUNT):
-        path = directory / f"seed-{exchange_index}"
-        copy_paths = list(directory.glob(f"{path.name}.*.*"))
-        if not copy_paths and len(seed := _read_seed(path) or b"") == _SEED_SIZE:
-            save_seed_copy(directory, exchange_index, seed)
-        for copy_path in copy_paths:
-            try:
-                seed = bytes.fromhex(copy_path.suffixes[0][1:])
-            except ValueError:
-                continue
-            if copy_path.suffix == f".{hash_bytes(seed)}" and _read_seed(path) != seed:
-                write_file_atomically(path, seed, PRIVATE_FILE_MODE)
-                logger.warning("a damaged seed was restored from its copy", path=str(path))

@@ -12,8 +12,9 @@ from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.challenges import derive_challenge_seed
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_bytes, hash_message
-from coframe.protocol.rounds import Commitment, Verdict, derive_challenge_seed, derive_trace_context
+from coframe.protocol.rounds import Commitment, Verdict, derive_trace_context
 from coframe.simulation.federation import TrainingSite
 from coframe.site.contributor import AuditResponder
 
@@ -67,7 +68,8 @@ class AuditedSite(TrainingSite):
             answers: list[Bytes] = []
             blobs: list[BlobRef] = []
             for exchange_index in range(EXCHANGE_COUNT):
-                answers.append(prover.answer(exchange_index, derive_challenge_seed(context.secret, commitment, blobs)))
+                challenge_seed = derive_challenge_seed(config.version, context.secret, commitment, blobs)
+                answers.append(prover.answer(exchange_index, challenge_seed))
                 blobs.append(describe_blob(BlobKind.SUBMISSION, record.round_number, answers[-1]))
         return PreparedSubmission(commitment, payload, answers)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import shutil
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -97,7 +98,7 @@ class SimulatedSite:
     def _sign_variant(self, submission: PreparedSubmission, **changes: Any) -> PreparedSubmission:
         commitment: Commitment = replace(submission.commitment.message, **changes)
         signed = self.client.pool.credentials.key.sign_message(commitment)
-        return PreparedSubmission(signed, submission.payload, submission.directory, submission.contributor)
+        return dataclasses.replace(submission, commitment=signed)
 
 
 class StragglingSite(SimulatedSite):

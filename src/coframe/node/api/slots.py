@@ -17,9 +17,10 @@ from coframe.node.state.round_view import RoundView
 from coframe.protocol.api import Challenge
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.challenges import derive_challenge_seed, prove_challenge
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.rounds import Commitment, RoundRecord, derive_challenge_seed
+from coframe.protocol.rounds import Commitment, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -137,10 +138,11 @@ class SlotTransitions:
         """The seed depends on the recorded answers, so no answer can be chosen after it."""
         if not slot.is_pending or len(slot.answers) == EXCHANGE_COUNT or state.secret is None:
             return None
+        commitment, answers = slot.commitment.message, slot.answers
         config = await self._records.get_config(state.require_record().config)
-        seed = derive_challenge_seed(state.secret, slot.commitment.message, slot.answers)
-        budget = compute_round_budget(config)
-        return Challenge(len(slot.answers), seed.hex(), budget.challenge_timeout_ms)
+        seed = derive_challenge_seed(config.version, state.secret, commitment, answers)
+        proofs = (prove_challenge(state.secret, commitment, answers[:count]).hex() for count in range(len(answers) + 1))
+        return Challenge(len(answers), seed.hex(), compute_round_budget(config).challenge_timeout_ms, tuple(proofs))
 
     async def require_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:
         state, slot = await self._find_slot(round_number, participant)

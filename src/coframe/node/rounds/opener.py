@@ -24,6 +24,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.challenges import derive_challenge_key
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
@@ -176,6 +177,7 @@ class Opener:
             quorum=config.rounds.compute_quorum(len(roster.public_keys)),
             deadline_ms=compute_round_budget(config).deadline_ms,
             secret_hash=hash_round_secret(secret),
+            challenge_key=derive_challenge_key(config.version, secret),
             version=config.version,
             node_urls=self._runtime.identity.node_urls,
             history=history,
