@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.node.etcd import write_ahead_log as wal
-from coframe.node.etcd.guard import Action, MemberStatus, choose_action, find_reason_to_stop
+from coframe.node.etcd.guard import Action, MemberStatus, VoterView, choose_action, find_reason_to_stop
 from coframe.node.etcd.protobuf import encode_fields
 from coframe.node.etcd.write_ahead_log import LogPosition, encode_segment
 from coframe.node.settings import build_address
@@ -56,6 +56,33 @@ def test_the_override_needs_a_majority_and_every_waiting_node():
     assert list_actions([first, second, None]) == [Action.FOUND, Action.WAIT]
     assert list_actions([first, build_waiting_status(1), None]) == [Action.WAIT] * 2
     assert list_actions([first, None, None]) == [Action.WAIT]
+
+
+def list_survivor_actions(voter_indices: str, states: str) -> list[Action]:
+    """Each letter of ``states`` is a node: ``s`` has survived, ``r`` has restarted and ``-`` is unreachable."""
+    view = VoterView(0, tuple(ADDRESSES[int(index)].etcd_peer_url for index in voter_indices))
+    fields = {"s": {"voters": view}, "r": {}}
+    return list_actions(
+        [None if state == "-" else build_waiting_status(index, **fields[state]) for index, state in enumerate(states)]
+    )
+
+
+@pytest.mark.parametrize(
+    ("voter_indices", "states", "is_founded"),
+    [
+        ("01", "sr-", True),
+        ("012", "sr-", False),  # Nodes 1 and 2 were a quorum.
+        ("01", "rr-", False),
+        ("01", "s-r", False),  # Node 1 would remain a survivor of the replaced cluster.
+        ("0123", "ssr--", True),
+        ("01234", "ssr--", False),
+        ("0123", "srr--", False),
+        ("0123", "ss--r", False),
+        ("012345", "sssr---", True),
+    ],
+)
+def test_a_majority_founds_only_if_every_quorum_includes_a_survivor(voter_indices, states, is_founded):
+    assert (Action.FOUND in list_survivor_actions(voter_indices, states)) == is_founded
 
 
 def test_a_fresh_copy_of_a_node_never_founds_a_second_cluster():
@@ -138,6 +165,14 @@ def write_segments(directory, *segments: bytes) -> None:
 def test_log_position(tmp_path, segments, expected):
     write_segments(tmp_path, *(segment + bytes(4096) for segment in encode_segments(*segments)))
     assert read_log_position(tmp_path) == expected
+
+
+def test_a_later_change_of_the_members_is_found(tmp_path):
+    change = wal.ENTRY_RECORD, encode_fields(1, 2, 8, b"change")
+    write_segments(tmp_path, encode_segment([build_entry(2, 7), change, build_entry(2, 9)]))
+    assert [wal.read_log(tmp_path).may_change_members(index) for index in (6, 7, 8)] == [True, True, False]
+    write_segments(tmp_path, encode_segment([build_entry(2, 7), build_snapshot(4, 90), build_state(90)]))
+    assert [wal.read_log(tmp_path).may_change_members(index) for index in (7, 90)] == [True, False]
 
 
 def test_a_torn_write_ends_the_log_and_other_damage_is_an_error(tmp_path):

@@ -186,16 +186,6 @@ async def test_a_snapshot_from_before_a_growth_opens_no_round_on_an_old_state(po
         assert await cluster.read_record(0, "chain/1") or await cluster.read_record(0, READ_ONLY_KEY)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted node cannot prove that its disk is current")
-async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_is_down(pool_path):
-    async with MetadataCluster(pool_path, 3) as cluster:
-        await cluster.create_record(B, "record", b"value")
-        cluster.kill_node(C)
-        await cluster.stop_node(B)
-        cluster.start_node(B)
-        await cluster.wait_until_ready([B], timeout_s=15)
-
-
 @pytest.mark.parametrize("is_revoked_again", [False, True])
 @pytest.mark.parametrize("case", ["after_round", "before_first_round", "second_in_round", "reissue"])
 async def test_the_override_applies_only_a_revocation_after_the_reinstatement(

@@ -133,6 +133,7 @@ async def test_the_probe_timeout_grows_with_the_election_timeout(
         poll_nodes=AsyncMock(return_value=[None] * 3),
     )
     monkeypatch.setattr(member_module, "asyncio", SimpleNamespace(sleep=AsyncMock(side_effect=InterruptedError)))
+    monkeypatch.setattr(member_module, "fetch_voter_view", AsyncMock(side_effect=UnavailableError("no leader")))
     with pytest.raises(InterruptedError):  # After the first probe.
         await EtcdMember(state, SimpleNamespace(call_once=call_once), lambda: None)._monitor_member()
     assert (state.member.has_quorum, state.member.is_leader) == (expected, expected)

@@ -13,6 +13,11 @@ from coframe.protocol.nodes import NodeSet
 MemberState = Literal["waiting", "joining", "running"]
 
 
+class VoterView(Message, frozen=True):
+    epoch: Count
+    urls: tuple[str, ...]  # The voters' peer URLs, sorted.
+
+
 class MemberStatus(Message, frozen=True):
     """What a supervisor tells the others."""
 
@@ -26,6 +31,8 @@ class MemberStatus(Message, frozen=True):
     last_epoch: Count | UnsetType = UNSET  # Of the cluster being founded, or else the highest that the node has seen.
     trusts_disk: bool | UnsetType = UNSET
     has_failed: bool | UnsetType = UNSET  # Its last start failed for a local cause, such as a full disk.
+    # Of a member that runs, or that this supervisor has stopped with no later change of the voters in its log.
+    voters: VoterView | UnsetType = UNSET
     node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
     repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
     version: Literal[1] = 1
@@ -75,15 +82,33 @@ def list_missing_logs(node_set: NodeSet, statuses: Statuses) -> list[int]:
     return [index for index, status in enumerate(statuses) if status is None and index not in excused]
 
 
+def has_surviving_log(node_set: NodeSet, statuses: Statuses) -> bool:
+    """Return whether every quorum includes a member whose supervisor has kept running, and so has a current disk.
+
+    The reachable voters must be a quorum too. An earlier recovery by this rule has then replaced a surviving member.
+    """
+    reachable = {node.etcd_peer_url: item for node, item in zip(node_set.nodes, statuses, strict=True) if item}
+    for view in {status.voters for status in reachable.values() if status.voters is not UNSET}:
+        quorum, voters = len(view.urls) // 2 + 1, [reachable[url] for url in view.urls if url in reachable]
+        survivor_count = sum(status.voters == view for status in voters)
+        if node_set.is_stable and len(view.urls) - survivor_count < quorum <= len(voters):
+            return True
+    return False
+
+
 def _list_awaited_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
-    """Return the unreachable nodes, unless the operator has declared that a reachable majority suffices."""
+    """Return the unreachable nodes, unless a reachable majority has a current log, or the operator says so."""
     unreachable = list_missing_logs(node_set, statuses)
     # A shrink removes its voters just before it is recorded, so only those of the smaller size are certain to remain.
     tolerated_count = node_set.smaller_count // 2
     has_majority = statuses[: node_set.smaller_count].count(None) <= tolerated_count and (
         len(unreachable) <= tolerated_count + (node_set.smaller_count < node_set.serving_count)
     )
-    return [] if has_majority and has_override(node_set, statuses) else unreachable
+    return (
+        []
+        if has_majority and (has_override(node_set, statuses) or has_surviving_log(node_set, statuses))
+        else unreachable
+    )
 
 
 def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Decision:

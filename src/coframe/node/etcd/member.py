@@ -9,7 +9,7 @@ from functools import partial
 from typing import NoReturn
 
 import structlog
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
@@ -17,11 +17,13 @@ from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_e
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
+from coframe.node.etcd.exclusion import VoterExcluder, fetch_voter_view
 from coframe.node.etcd.founding import Founding, attribute_failure_to_disk, complete_founding, raise_on_lost_founder
 from coframe.node.etcd.guard import (
     Action,
     MemberStatus,
     Statuses,
+    VoterView,
     choose_action,
     find_reason_to_stop,
     has_override,
@@ -48,7 +50,7 @@ from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, request_verification
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.etcd.versions import check_cluster_version
-from coframe.node.etcd.write_ahead_log import write_empty_log
+from coframe.node.etcd.write_ahead_log import read_log, write_empty_log
 from coframe.node.ownership import claim_recreated_volume
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
@@ -112,6 +114,8 @@ class EtcdMember:
         self._is_damage_local = False  # That log failed its own checks, and not the comparison with other nodes' logs.
         self._scrubber: Scrubber | None = None
         self._epoch = 0
+        self._observed_voters: tuple[VoterView, int] | None = None  # Of a member that stopped for a recovery.
+        self._surviving_log: tuple[tuple[int, int, int], VoterView] | None = None  # Its rank, and its voters.
         self._has_failed = False
         self._founding_count = 0  # Since the member last had a quorum.
         self._retry_delay_s = MIN_RETRY_DELAY_S
@@ -150,6 +154,18 @@ class EtcdMember:
                 log.error("etcd_log_unreadable", error=str(error) or repr(error))
         return EvidenceReply(await asyncio.to_thread(find_newest_report_round, self._directory), summary)
 
+    async def _find_surviving_voters(self, best_log: StoredLog | None) -> VoterView | UnsetType:
+        """A failed founding keeps the log. Until a founding has completed on this node, none has served a write."""
+        observed, self._observed_voters = self._observed_voters, None
+        if best_log is None or self._has_failed:  # A founding may do without a failing node.
+            self._surviving_log = None
+            return UNSET
+        if observed is not None and best_log.path == self._directory.etcd_state_directory:
+            with suppress(IntegrityError, OSError):
+                if not (await asyncio.to_thread(read_log, best_log.path)).may_change_members(observed[1]):
+                    self._surviving_log = best_log.rank, observed[0]
+        return self._surviving_log[1] if self._surviving_log and self._surviving_log[0] == best_log.rank else UNSET
+
     async def _start_waiting(self) -> None:
         self._directory.etcd_socket_path.unlink(missing_ok=True)
         self._logs.release_preallocated_space()
@@ -163,6 +179,7 @@ class EtcdMember:
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
             trusts_disk=self._trust_disk,
             has_failed=self._has_failed,
+            voters=await self._find_surviving_voters(best_log),
         )
 
     def _start_log(self, content: EpochFile) -> None:
@@ -231,15 +248,22 @@ class EtcdMember:
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
             self._trust_disk = False
             self._scrubber = Scrubber(self._state, self._gateway, self._logs.retain_log)
-            await process.run_while_alive(
-                self._monitor_member(),
-                defragment_periodically(self._gateway, self._settings.node_index),
-                self._scrubber.run(),
-                step_down_when_blocking(self._state, self._gateway, process),
-            )
+            excluder = VoterExcluder(self._state, self._gateway)
+            try:
+                await process.run_while_alive(
+                    self._monitor_member(),
+                    defragment_periodically(self._gateway, self._settings.node_index),
+                    self._scrubber.run(),
+                    step_down_when_blocking(self._state, self._gateway, process),
+                    excluder.run(),
+                )
+            except asyncio.CancelledError:
+                await excluder.prepare_stop()
+                raise
 
     async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
-        has_missing_logs = bool(list_missing_logs(self._state.node_set, statuses))
+        node_set = self._state.node_set
+        has_missing_logs = bool(list_missing_logs(node_set, statuses)) and has_override(node_set, statuses)
         evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
         content = None
         try:
@@ -375,11 +399,15 @@ class EtcdMember:
         state = self._state
         # A read waits for the fsyncs before it. If the probes of a majority time out, each leader steps down in turn.
         timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
+        observed = None
         while True:
             has_quorum, is_leader = await probe_member(self._gateway, timeout_s)
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
+            with suppress(UnavailableError):
+                observed = await fetch_voter_view(self._gateway, self._epoch)
+                state.member = replace(state.member, voters=observed[0])
             if has_quorum:
                 self._on_caught_up()
                 self._retry_delay_s, self._has_failed, self._founding_count = MIN_RETRY_DELAY_S, False, 0
@@ -390,5 +418,6 @@ class EtcdMember:
                 if reason := find_reason_to_stop(self._epoch, state.node_set, statuses):
                     # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
                     self._trust_disk = has_override(state.node_set, statuses)
+                    self._observed_voters = observed
                     raise UnavailableError(reason)
             await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)

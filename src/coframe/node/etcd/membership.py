@@ -1,8 +1,8 @@
 """Which etcd members a pool has while nodes restart, join and leave. Pure functions; ``rejoin.py`` applies them.
 
-With ``2f + 1`` serving nodes, the voters are all of those, or all but one that is rejoining, or all of them and some
-other nodes. So every committed entry is on ``f + 1`` nodes even without one of the others, on which the guard relies.
-From the request of a shrink onward, ``f`` is that of the smaller size.
+With ``2f + 1`` serving nodes, the voters are all of those, or all but one that is down or rejoining, or all of them and
+some other nodes. So every committed entry is on ``f + 1`` nodes even without one of the others, on which the guard
+relies. From the request of a shrink onward, ``f`` is that of the smaller size.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -75,6 +75,17 @@ def plan_evictions(node_set: NodeSet, voter_urls: Collection[str], statuses: Sta
     if changes := _plan_removals(set(urls) & set(voter_urls), node_set, statuses):
         _require_serving_voters(node_set, voter_urls)
     return changes
+
+
+def plan_exclusion(node_set: NodeSet, voter_urls: Collection[str], down_urls: Sequence[str]) -> list[MemberChange]:
+    """Remove one voter that is down if the others are exactly a majority, unless a node lacks one already."""
+    if (
+        node_set.is_stable
+        and set(voter_urls) == set(_list_urls(node_set.nodes))
+        and len(down_urls) == len(voter_urls) // 2
+    ):
+        return list(map(MemberChange, down_urls[:1]))
+    return []
 
 
 def plan_step_changes(

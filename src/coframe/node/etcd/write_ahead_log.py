@@ -22,6 +22,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, cre
 METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CRC_RECORD, SNAPSHOT_RECORD = range(1, 6)
 RECORD_TYPE, RECORD_CRC, RECORD_DATA = 1, 2, 3
 ENTRY_TYPE, ENTRY_TERM, ENTRY_INDEX, ENTRY_DATA = 1, 2, 3, 4
+NORMAL_ENTRY = 0
 STATE_COMMIT = 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 METADATA_MEMBER_ID = 1
@@ -59,6 +60,13 @@ class RaftLog:
     @property
     def last_position(self) -> LogPosition:
         return self.entries[-1][0] if self.entries else self.snapshot_position
+
+    def may_change_members(self, applied_index: int) -> bool:
+        """Return whether the members may change after the entry ``applied_index``."""
+        return self.snapshot_position.entry_index > applied_index or any(
+            position.entry_index > applied_index and Fields(data).get_integer(ENTRY_TYPE) != NORMAL_ENTRY
+            for position, data in self.entries
+        )
 
 
 @contextmanager

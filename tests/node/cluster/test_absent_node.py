@@ -1,0 +1,61 @@
+"""One more node restarts while as many are down as the pool tolerates."""
+
+import pytest
+
+from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
+from tests.node.cluster.test_recovery import A, B, C, read_everywhere
+
+
+async def wait_for_voter_count(cluster: MetadataCluster, expected_count: int) -> None:
+    async def has_voter_count() -> bool:
+        views = [status.voters for status in await cluster.fetch_member_statuses() if status]
+        return all(view and len(view.urls) == expected_count for view in views)
+
+    await wait_until(has_voter_count)
+
+
+@pytest.mark.parametrize("fault", [MetadataCluster.kill_node, MetadataCluster.pause_node])
+async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_is_down(pool_path, fault):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.create_record(B, "record", b"value")
+        fault(cluster, C)
+        await cluster.stop_node(B)
+        cluster.start_node(B)
+        await cluster.wait_until_ready([B], timeout_s=15)
+        await cluster.create_record(B, "later", b"value")
+        cluster.resume_node(C) if cluster.get_process_id(C) else cluster.start_node(C)
+        assert await read_everywhere(cluster, "record") == await read_everywhere(cluster, "later") == {b"value"}
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+async def test_a_node_that_returns_with_an_old_disk_costs_no_write(pool_path, node_count):
+    async with MetadataCluster(pool_path, node_count) as cluster:
+        cluster.save_disk(A)
+        running_indices = range(node_count // 2 + 1)
+        for index in range(len(running_indices), node_count):
+            cluster.kill_node(index)
+        for key in ("first", "second"):  # The second time, the cluster is the one that the recovery has founded.
+            await wait_for_voter_count(cluster, node_count - 1)
+            await cluster.create_record(A, key, b"value")
+            cluster.restore_disk(A) if key == "first" else cluster.kill_node(A)
+            cluster.start_node(A)
+            await cluster.wait_until_ready(running_indices)
+            assert await cluster.read_record(A, key) == b"value"
+
+
+async def test_a_survivor_that_missed_the_return_of_a_node_founds_nothing(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        cluster.kill_node(C)
+        await wait_for_voter_count(cluster, 2)
+        cluster.save_disk(B)
+        cluster.start_node(C)
+        await cluster.wait_until_ready()
+        cluster.pause_node(A)
+        assert await cluster.create_record(B, "record", b"value") == b"value"
+        cluster.kill_node(C)
+        cluster.restore_disk(B)
+        cluster.resume_node(A)
+        cluster.start_node(B)
+        await wait_for_log(cluster, B, "nodes [2] may have the only current log")
+        cluster.start_node(C)
+        assert await read_everywhere(cluster, "record") == {b"value"}
