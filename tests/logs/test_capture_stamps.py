@@ -90,6 +90,24 @@ def test_commands_that_the_recorder_delays_need_their_own_stamps(tmp_path, has_s
     assert read_frame_ids(tmp_path, assume=("evenly_spaced_bursts",)) == set(IDS)
 
 
+@pytest.mark.parametrize(
+    ("camera_latency_ms", "command_latency_ms", "command_age_ms"),
+    [(120, 120, 0), (120, 40, 0), (0, 0, 120), (None, 120, 0)],
+)
+def test_command_is_moved_by_no_more_than_the_cameras_latency(
+    tmp_path, camera_latency_ms, command_latency_ms, command_age_ms
+):
+    """A command with an age has the stamp of an earlier frame. A camera without stamps is as late as the commands."""
+    commands = [
+        build_joint_state(40 * index + command_latency_ms, {"a": index}, "/commands", header=header)
+        for index in IDS.tolist()
+        for header in [build_header(40 * index - command_age_ms)]
+    ]
+    stamps_ms = [None] * len(IDS) if camera_latency_ms is None else CAPTURE_MS
+    write_bag(tmp_path, CAPTURE_MS + (120 if camera_latency_ms is None else camera_latency_ms), stamps_ms, commands)
+    assert read_frame_ids(tmp_path) == set(IDS)
+
+
 def test_frames_with_one_log_time_and_no_stamps_are_a_burst(tmp_path):
     write_bag(tmp_path, delay_in_bursts(3, 0), [None] * len(IDS))
     assert read_frame_ids(tmp_path) == set() and "evenly_spaced_bursts" in list_offered_assumptions(tmp_path)

@@ -47,6 +47,8 @@ def write_lerobot_v2(root, generator):
         if fault == "short":
             options["video_ids"] = frame_ids[generator.integers(1, 9) :]
         elif fault == "surplus":
+            if generator.random() < 0.7:  # Any other clock contradicts the video.
+                times, options["rate"] = None, FPS
             video_ids = [*frame_ids]
             position = generator.choice([0, generator.integers(len(video_ids)), len(video_ids)])
             options["video_ids"] = video_ids[:position] + [999] * generator.integers(1, 15) + video_ids[position:]

@@ -19,7 +19,7 @@ MAX_SHARED_CLOCK_DELAY_NS = 2_000_000_000  # A stamp that is older, or in the fu
 _MAX_LATENCY_NS = 250_000_000  # Between these two, a lasting delay can be a latency or a clock's offset.
 _MAX_STALL_NS = 4_000_000_000  # A delay that lasts longer is not a stall of the recorder.
 _MAX_FULLY_READ_SIZE = 64 << 20
-_PROBE_INTERVAL_NS = 5_000_000_000
+_PROBE_INTERVAL_NS = 20_000_000_000
 
 
 class Delays(NamedTuple):
@@ -73,7 +73,7 @@ class _StampSample:
         return len(stamps) > 1 and bool(np.mean(np.diff(stamps) != 0) > 0.25)
 
 
-def _read_stamps(topic: Topic, log_times: Times, tolerance: float) -> tuple[Times, Mask] | None:
+def _read_stamps(topic: Topic, log_times: Times, frame_period: float) -> tuple[Times, Mask] | None:
     """Return each message's stamp and whether it is invalid, or None if the topic has no stamps.
 
     Reading every image would take as long as training on it. A large topic is therefore read at intervals, where its
@@ -84,13 +84,13 @@ def _read_stamps(topic: Topic, log_times: Times, tolerance: float) -> tuple[Time
     sample.read_stamps(indices[is_probe[1:] | is_probe[:-1]])
     if not sample.are_advancing():
         return None
-    is_irregular = np.pad(np.abs(np.diff(log_times) - estimate_period(log_times)) > tolerance, 1)
+    is_irregular = np.pad(np.abs(np.diff(log_times) - estimate_period(log_times)) > frame_period / 2, 1)
     sample.read_stamps(
         indices[is_irregular[1:] | is_irregular[:-1] | (topic.blocks["size"].sum() <= _MAX_FULLY_READ_SIZE)]
     )
     for _ in range(len(log_times).bit_length()):
         known = indices[sample.is_read]
-        is_changed = np.abs(np.diff((log_times - sample.stamps)[known])) > tolerance
+        is_changed = np.abs(np.diff((log_times - sample.stamps)[known])) > frame_period / 4
         sample.read_stamps((known[:-1] + np.diff(known) // 2)[is_changed])
     if not sample.are_advancing():
         return None
@@ -117,10 +117,15 @@ def _remove_peaks(delays: Times, window_size: int) -> Times:
     return np.asarray(-compute_running_minimum(-padded, window_size), np.int64)
 
 
-def compute_timing(topic: Topic, log_times: Times, frame_period: float, accepted: Sequence[str]) -> Timing:
-    """`log_times` are ascending. Errors below a quarter of `frame_period` are tolerated."""
+def compute_timing(
+    topic: Topic, log_times: Times, frame_period: float, accepted: Sequence[str], max_latencies: Times | None = None
+) -> Timing:
+    """`log_times` are ascending. In a large topic, errors below half of `frame_period` are tolerated.
+
+    Of each message's lasting delay, at most `max_latencies` is corrected.
+    """
     timing = Timing(log_times.copy(), np.zeros_like(log_times), *np.zeros((4, len(log_times)), bool))
-    if (result := _read_stamps(topic, log_times, frame_period / 4)) is None:
+    if (result := _read_stamps(topic, log_times, frame_period)) is None:
         return timing
     stamps, timing.has_invalid_stamp[:] = result
     assumption, intervals = choose_assumption(accepted, *CLOCK_ASSUMPTIONS), np.diff(stamps)
@@ -135,7 +140,11 @@ def compute_timing(topic: Topic, log_times: Times, frame_period: float, accepted
             assumption == "stamps_on_other_clock" and is_lasting.any()
         )
         if not is_other_clock:
-            timing.times[part], timing.has_unclear_clock[part] = stamps[part], is_lasting & (assumption is None)
+            excess = 0 if max_latencies is None else (floors - max_latencies[part]).clip(min=0)
+            timing.times[part], timing.has_unclear_clock[part] = (
+                stamps[part] + excess,
+                is_lasting & (assumption is None),
+            )
         elif np.abs(floors[window_size:] - floors[:-window_size]).max(initial=0) <= frame_period / 2:
             timing.times[part] = stamps[part] + floors
         else:  # The clock has another rate, as a simulator's does, or one of the clocks was set.

@@ -28,6 +28,7 @@ class FrameTimes(NamedTuple):
 
     log_times: Times  # Ascending.
     times: Times  # The capture times, ascending.
+    latencies: Times  # The lasting part of the delay that the stamps corrected.
     is_damaged: Mask  # A message of the video was lost since the keyframe.
     follows_hidden_loss: Mask
     is_rate_change: Mask
@@ -91,4 +92,5 @@ def time_frames(recording: Recording, camera: Camera, bag: BagIndex, options: Lo
     if video and video.scan.hidden_loss_cause:
         ambiguities.append((all_frames, video.scan.hidden_loss_cause, ("no_hidden_video_losses",)))
     masks = is_damaged[indices], timing.follows_hidden_loss[indices], is_rate_change
-    return FrameTimes(log_times[indices], times, *masks, late_log_times, ambiguities)
+    latencies = (log_times - timing.times - timing.queue_times)[indices]
+    return FrameTimes(log_times[indices], times, latencies, *masks, late_log_times, ambiguities)

@@ -144,7 +144,10 @@ class _EpisodeFinder:
     def _time_signal(self, name: str) -> Delays:
         """Find the capture times of an action or state topic, and leave out the frames at which they are unclear."""
         log_times, frames, period = self._bag.times[name], self._frames, int(self.period)
-        timing = compute_timing(self._bag.topics[name], log_times, period, self._options.assume)
+        # A delay that the camera shares is the recorder's. A longer one is the time that a controller needed after the
+        # observation whose stamp it copied, and the command took effect only then.
+        latencies = frames.latencies[_find_nearest(frames.log_times, log_times)]
+        timing = compute_timing(self._bag.topics[name], log_times, period, self._options.assume, latencies)
         times, is_unclear = timing.times, timing.has_unclear_clock
         next_times = np.append(log_times[1:], np.iinfo(np.int64).max)
         is_affected = _select_intervals(self._times, times[is_unclear] - period, next_times[is_unclear])
