@@ -18,7 +18,7 @@ from pathlib import Path
 
 from coframe.datasets import open_logs
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import open_site_logs
+from coframe.site.site_inputs import open_site_logs
 
 FRAME_COUNT = 100
 BAGS = ("mcap", "mcap-unchunked", "rosbag2-sqlite3-none", "rosbag2-sqlite3-file", "rosbag2-mcap-message", "rosbag1")

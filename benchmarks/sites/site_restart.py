@@ -25,7 +25,8 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TRANSITION_COUNT
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
+from coframe.site.site_inputs import CACHE_DIRECTORY_NAME
+from coframe.site.site_logs import SiteLogs
 
 ACTION_NOISE = 0.05
 

@@ -31,9 +31,9 @@ from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
+from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
-from coframe.site.settings import load_settings
 from coframe.site.state import HistoryEntry, SiteStore
 from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
@@ -126,6 +126,7 @@ def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_fil
     output = invoke_command("site", "disclosure", "-d", tmp_path)
     assert "The other site can subtract its own" in output and "is a trial" not in output
     (tmp_path / "site.toml").write_text("[disclosure]\nmin_transition_count = 0\n")
+    invoke_command("site", "apply", "-d", tmp_path)
     output = invoke_command("site", "disclosure", "-d", tmp_path)
     assert "from logs of any size" in output and "This site is a trial" in output
 

@@ -18,7 +18,7 @@ from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
-from coframe.site.settings import load_settings
+from coframe.site.declaration import load_settings
 from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 from tests.site.view_logs import measure_export, write_view_logs
 

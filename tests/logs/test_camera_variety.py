@@ -7,6 +7,7 @@ import pytest
 
 from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.variety import InsufficientVarietyError, check_camera_variety, compute_thumbnails
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.settings import SiteSettings
@@ -51,11 +52,26 @@ def test_small_moving_object_before_a_static_background_is_varied():
     check_camera_variety(compute_thumbnails(frames[None]), ["room"], generator)
 
 
-@pytest.mark.xfail(strict=True, raises=InsufficientVarietyError, reason="its thumbnails equal those of a frozen camera")
-def test_camera_with_almost_no_motion_is_varied():
-    """The object is 2 x 2 pixels of 64 x 64, with a contrast of 12 levels."""
-    generator = np.random.default_rng(0)
-    frames = np.tile(generator.integers(0, 200, (64, 64, 3), np.uint8), (400, 1, 1, 1))
-    for frame, (row, column) in zip(frames, generator.integers(20, 40, (400, 2)), strict=True):
-        frame[row : row + 2, column : column + 2] += 12
-    check_camera_variety(compute_thumbnails(frames[None]), ["room"], generator)
+@pytest.mark.parametrize("cameras", ["top,wrist", "wrist"])
+def test_camera_with_almost_no_motion_is_used_once_it_is_declared_static(tmp_path, cameras):
+    """The object is one pixel, with a contrast of 3 levels. Its thumbnails equal those of a frozen camera."""
+
+    def sample_transitions(static_camera):
+        options = LogOptions(camera=cameras, static_camera=static_camera)
+        settings = SiteSettings(path, logs=options, disclosure=DisclosurePolicy(min_transition_count=0))
+        with closing(SiteLogs(tmp_path, settings)) as logs:
+            logs.reference = public
+            logs.select_stem(stem)
+            return logs.sample_transitions(256, b"seed")
+
+    public_logs = open_logs(write_logs(tmp_path / "public"), LogOptions(camera=cameras, frame_size=(6, 10)))
+    _, stem, public = read_public_data(public_logs, MODEL_PRESETS["small"])
+    frames = np.stack([FRAME] * 120)
+    frames[np.arange(120), 2, np.arange(120) % frames.shape[2]] ^= 3
+    episodes = [create_episode(seed) | {"wrist": frames} for seed in range(20, 24)]
+    path = write_lerobot_episodes(tmp_path / "logs", episodes, {"action": JOINTS, "observation.state": JOINTS}, 30)
+    with pytest.raises(InsufficientVarietyError, match="static_camera"):
+        sample_transitions(None)
+    with pytest.raises(CoframeError, match="`static_camera` has top" if cameras == "wrist" else "camera 'wrist' is"):
+        sample_transitions("top")
+    assert len(sample_transitions("wrist").current) == 256

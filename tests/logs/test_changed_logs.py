@@ -13,7 +13,8 @@ import safetensors.numpy
 
 from coframe.datasets import LogError, LogOptions, disk_cache, episode_keys, open_logs
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
+from coframe.site.site_inputs import HELD_OUT_FILE_NAME
+from coframe.site.site_logs import SiteLogs
 from tests.logs.bag_writers import build_twist, list_images, write_mcap
 from tests.logs.indexed_writers import list_image_messages
 from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides

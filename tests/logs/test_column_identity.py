@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,7 +12,8 @@ from coframe.datasets import LogError, LogOptions, MismatchError, match_logs, op
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import SiteLogs, open_site_logs
+from coframe.site.site_inputs import open_site_logs
+from coframe.site.site_logs import SiteLogs
 from coframe.site.state import SiteStore
 from tests.logs.test_mixed_logs import match_site_logs, write_bag
 from tests.logs.test_rescanned_logs import build_export_stem
@@ -99,9 +101,8 @@ def test_unit_check_is_repeated_after_the_column_names_are_corrected(tmp_path):
         {"names": ("lift", "grip"), "camera": "cam_high"},
         {"names": ("lift", "grip"), "camera": "cam_high", "episode_count": 9},
         {"names": ("lift", "grip"), "camera": "wrist", "episode_count": 9},
-        {"camera": "wrist"},
     ],
-    ids=["columns", "columns of most episodes", "columns and camera of most episodes", "camera"],
+    ids=["columns", "columns of most episodes", "columns and camera of most episodes"],
 )
 def test_new_data_sets_with_other_inputs_do_not_replace_the_matching_one(tmp_path, other_options):
     stem = fit_stem(tmp_path / "public")
@@ -111,6 +112,17 @@ def test_new_data_sets_with_other_inputs_do_not_replace_the_matching_one(tmp_pat
         logs, _, adjustments = match_site_logs(tmp_path / "logs", stem)
         assert (logs.episode_count, logs.selected_cameras) == (5, ("observation.images.cam_high",))
         assert "calibration" in logs.unreadable[0] and "cam_high is read as" in adjustments[0]
+
+
+@pytest.mark.parametrize("episode_count", [1, 9])
+def test_two_cameras_without_the_name_of_the_pool_are_refused_until_one_is_set(tmp_path, episode_count):
+    stem = fit_stem(tmp_path / "public")
+    write_data_set(tmp_path / "logs/picking", episode_count=5, camera="cam_high")
+    write_data_set(tmp_path / "logs/checks", episode_count=episode_count, camera="wrist")
+    with pytest.raises(MismatchError, match="Set `camera` to one of them"):
+        match_site_logs(tmp_path / "logs", stem)
+    logs = match_site_logs(tmp_path / "logs", stem, camera="cam_high").logs
+    assert logs.episode_count == 5 and "checks has no camera named 'cam_high'" in logs.unreadable[0]
 
 
 def test_scale_of_most_recordings_is_valid_beside_a_larger_data_set_with_other_columns(tmp_path):
@@ -209,15 +221,66 @@ def test_site_keeps_its_action_topic_while_recordings_have_it(tmp_path, has_inpu
         assert select_action_keys(tmp_path, stem) == ("/arm/commands",)
 
 
-def test_site_changes_its_action_topic_once_no_recording_has_it(tmp_path):
+def test_site_changes_its_action_topic_only_by_the_option(tmp_path):
     stem = write_first_bag(tmp_path / "logs" / "old")
     assert select_action_keys(tmp_path, stem) == ("/arm/commands",)
     write_bag(tmp_path / "logs", "test", topics=("/leader/commands",))
     shutil.rmtree(tmp_path / "logs" / "old")
-    assert select_action_keys(tmp_path, stem) == ("/leader/commands",)
+    with pytest.raises(LogError, match='set action = "/leader/commands" under'):
+        select_action_keys(tmp_path, stem)
+    assert select_action_keys(tmp_path, stem, action="/leader/commands") == ("/leader/commands",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recordings-change-inputs.md")
+def test_two_action_topics_with_the_columns_of_the_pool_are_refused_until_one_is_set(tmp_path):
+    stem = write_first_bag(tmp_path / "logs")
+    for name in ("sorting", "stacking"):
+        write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
+    with pytest.raises(MismatchError, match="Set `action` to one of them"):
+        select_action_keys(tmp_path, stem)
+    assert select_action_keys(tmp_path, stem, action="/arm/commands") == ("/arm/commands",)
+
+
+@pytest.mark.parametrize("first_topic", ["/arm/commands", "/joint_states"])
+def test_bag_with_a_further_topic_and_camera_is_read_with_those_of_the_site(tmp_path, first_topic):
+    stem = write_first_bag(tmp_path / "public")
+    write_bag(tmp_path / "logs", "old", ("/front/image_raw",), topics=(first_topic,))
+    select_logs(tmp_path, stem, 0)
+    write_bag(tmp_path / "logs", "new", ("/front/image_raw", "/back/image_raw"), topics=(first_topic, "/a/commands"))
+    logs = select_logs(tmp_path, stem, 0)
+    assert (logs.episode_count, logs.actions.keys) == (2, (first_topic,))
+    assert all(logs.read_frames(episode, 0, 1, (4, 4))[0].all() for episode in logs.episodes)
+
+
+def test_bags_beside_another_format_are_used_only_while_they_have_one_action_topic(tmp_path):
+    def count_episodes():
+        return select_logs(tmp_path, stem, 0).episode_count
+
+    stem = fit_stem(tmp_path / "public", names=(names := ("lift", "tilt")))
+    stem = replace(stem, inputs=msgspec.structs.replace(stem.inputs, step_duration_s=0.1))  # The bags have 10 fps.
+    write_data_set(tmp_path / "logs/picking", names, episode_count=3)
+    assert count_episodes() == 3
+    for name in ("arm", "leader"):
+        write_bag(tmp_path / "logs", name, ("/top/image_raw",), topics=(f"/{name}/commands",))
+    write_bag(tmp_path / "logs", "measured", ("/top/image_raw",), topics=("/joint_states",))
+    assert count_episodes() == 3
+    (tmp_path / "logs/leader").rename(tmp_path / "absent")
+    assert count_episodes() == 4
+    (tmp_path / "absent").rename(tmp_path / "logs/leader")
+    shutil.rmtree(tmp_path / "logs/arm")
+    assert count_episodes() == 3
+
+
+def test_pool_without_a_specification_never_gets_other_columns_from_a_site(tmp_path):
+    stem = replace(fit_stem(tmp_path / "public"), inputs=None)
+    write_data_set(tmp_path / "logs/picking")
+    select_logs(tmp_path, stem, 0)
+    write_data_set(tmp_path / "logs/sorting", ("lift", "grip"), episode_count=3)
+    assert select_logs(tmp_path, stem, 0).actions.names == ("pan", "tilt")
+    shutil.rmtree(tmp_path / "logs/picking")
+    with pytest.raises(MismatchError, match="expected the site's pan, tilt"):
+        select_logs(tmp_path, stem, 0)
+
+
 def test_site_keeps_its_action_topic_after_its_recordings_are_renamed(tmp_path):
     stem = write_first_bag(tmp_path / "logs" / "old")
     expected = select_action_keys(tmp_path, stem)
@@ -233,23 +296,24 @@ def select_logs(directory, stem, min_transition_count):
         return logs.select_stem(stem).logs
 
 
-@pytest.mark.parametrize(("min_transition_count", "expected"), [(50, "webcam"), (100, "top"), (1000, "webcam")])
-def test_site_leaves_its_camera_if_only_the_other_has_enough_transitions(tmp_path, min_transition_count, expected):
+@pytest.mark.parametrize("min_transition_count", [50, 100, 1000])
+def test_site_keeps_its_camera_if_only_the_other_has_enough_transitions(tmp_path, min_transition_count):
     stem = fit_stem(tmp_path / "public")
     write_data_set(tmp_path / "logs" / "test", camera="webcam")
     select_logs(tmp_path, stem, min_transition_count)
     write_data_set(tmp_path / "logs" / "picking", episode_count=3)
     for _ in range(2):
-        assert select_logs(tmp_path, stem, min_transition_count).selected_cameras == (f"observation.images.{expected}",)
+        logs = select_logs(tmp_path, stem, min_transition_count)
+        assert logs.selected_cameras == ("observation.images.webcam",) and "picking has no camera" in logs.unreadable[0]
 
 
-def test_site_leaves_its_action_topic_if_only_the_other_has_enough_transitions(tmp_path):
+def test_site_keeps_its_action_topic_if_only_the_other_has_enough_transitions(tmp_path):
     stem = write_first_bag(tmp_path / "logs")
     min_transition_count = select_logs(tmp_path, stem, 0).transition_count + 1
     for name in ("sorting", "stacking"):
         write_bag(tmp_path / "logs", name, topics=("/leader/commands",))
     for _ in range(2):
-        assert select_logs(tmp_path, stem, min_transition_count).actions.keys == ("/leader/commands",)
+        assert select_logs(tmp_path, stem, min_transition_count).actions.keys == ("/arm/commands",)
 
 
 def test_site_that_has_used_two_cameras_equally_keeps_that_of_the_pool(tmp_path):
@@ -275,7 +339,6 @@ async def test_site_uses_its_camera_again_when_an_absent_data_set_returns(tmp_pa
     assert select_logs(tmp_path, stem, 100).selected_cameras == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recordings-change-inputs.md")
 async def test_site_uses_its_camera_again_after_all_of_its_data_sets_were_absent(tmp_path):
     stem, logs_directory = fit_stem(tmp_path / "public"), tmp_path / "logs"
     write_data_set(logs_directory / "picking", episode_count=3, camera="cam_high")
@@ -284,6 +347,7 @@ async def test_site_uses_its_camera_again_after_all_of_its_data_sets_were_absent
         await store.update_state(last_committed_round=1)
     write_data_set(logs_directory / "stacking", episode_count=4, camera="wrist")
     (logs_directory / "picking").rename(tmp_path / "absent")
-    select_logs(tmp_path, stem, 100)
+    with pytest.raises(LogError, match="stacking has no camera named"):
+        select_logs(tmp_path, stem, 100)
     (tmp_path / "absent").rename(logs_directory / "picking")
     assert select_logs(tmp_path, stem, 100).selected_cameras == expected

@@ -13,7 +13,7 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogError
 from coframe.model.world_model import WorldModel
-from coframe.site.settings import load_settings
+from coframe.site.declaration import load_settings
 from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode, write_logs
 from tests.site.test_commands import run_command
 

@@ -127,13 +127,15 @@ def test_unused_image_topic_without_episodes_is_not_the_default_camera(tmp_path)
     assert open_logs(tmp_path, allow_any_camera=True).selected_cameras == ("/top/image_raw",)
 
 
-def test_generic_camera_key_matches_one_named_camera_with_a_note(tmp_path):
+def test_generic_camera_key_matches_a_named_camera_only_by_the_option(tmp_path):
     for name in ("a", "b"):
         write_mcap(tmp_path / name, [*list_images(FRAMES), build_joint_state(0, {"pan": 1, "tilt": 2}, "/command")])
     write_aloha(tmp_path / "c.hdf5")
     options = LogOptions(action_names=("pan", "tilt"))
     logs = open_logs(tmp_path, options)
-    assert logs.episode_count == 3 and "has top, which is read as /camera/image_raw" in str(logs.findings.notes)
+    assert logs.episode_count == 2 and "--camera-rename 'top=/camera/image_raw'" in logs.unreadable[0]
+    renamed = LogOptions(action_names=("pan", "tilt"), camera_rename={"top": "/camera/image_raw"})
+    assert open_logs(tmp_path, renamed).episode_count == 3
     write_aloha(tmp_path / "d.hdf5", "wrist")
     assert len(open_logs(tmp_path, options).unreadable) == 2
 

@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.datasets import episode_keys, open_logs
-from coframe.site.site_logs import HELD_OUT_FILE_NAME
+from coframe.datasets import LogOptions, MismatchError, episode_keys, open_logs
+from coframe.site.site_inputs import HELD_OUT_FILE_NAME
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
 from tests.logs.test_site_logs import open_source
 
@@ -58,14 +58,36 @@ def test_copies_at_the_first_start_after_an_upgrade_get_the_side_of_their_origin
     assert list_held_out_names(tmp_path) == {"3_0", "3_1"}
 
 
-def test_runs_of_one_script_are_not_copies(tmp_path):
+def test_runs_of_one_script_are_held_out_only_by_name(tmp_path):
     write_episodes(tmp_path, range(2), script_seed=0)
     assert list_held_out_seeds(tmp_path) == []
     write_episodes(tmp_path, range(2, 30), script_seed=0)
-    assert len(list_held_out_seeds(tmp_path)) == 3
+    assert list_held_out_seeds(tmp_path) == []
+    assert list_held_out_names(tmp_path, logs=LogOptions(held_out=("3_0", "2[01]_*"))) == {"3_0", "20_0", "21_0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hashes differ as those of another run do")
+@pytest.mark.parametrize("pattern", ["test", "test/", "test/*.hdf5", "{directory}/logs/test"])
+def test_named_directory_and_its_copies_are_the_only_held_out_episodes(tmp_path, pattern):
+    write_episodes(tmp_path, [3, 4])
+    (tmp_path / "logs").rename(tmp_path / "test")
+    write_episodes(tmp_path, range(4, 30), 1)
+    (tmp_path / "test").rename(tmp_path / "logs/test")
+    options = LogOptions(held_out=(pattern.format(directory=tmp_path),))
+    for _ in range(2):
+        assert list_held_out_names(tmp_path, logs=options) == {"3_0", "4_0", "4_1"}
+
+
+def test_held_out_name_without_an_episode_is_refused_at_first_and_named_later(tmp_path):
+    write_episodes(tmp_path, range(4))
+    with pytest.raises(MismatchError, match="`held_out` has 9_0"):
+        list_held_out_names(tmp_path, logs=LogOptions(held_out=("3_0", "9_0")))
+    options = LogOptions(held_out=("2_0", "3_0"))
+    assert list_held_out_names(tmp_path, logs=options) == {"2_0", "3_0"}
+    (tmp_path / "logs/3_0.hdf5").unlink()
+    with open_source(tmp_path, logs=options) as source:
+        assert "`held_out` has 3_0" in source.logs.findings.summarize_left_out()[0]
+
+
 def test_copy_of_a_scripted_training_episode_is_not_held_out(tmp_path):
     write_episodes(tmp_path, range(7), script_seed=0)
     list_held_out_seeds(tmp_path)
@@ -73,21 +95,23 @@ def test_copy_of_a_scripted_training_episode_is_not_held_out(tmp_path):
     assert list_held_out_seeds(tmp_path) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hashes differ as those of another run do")
 def test_copy_of_a_scripted_held_out_episode_is_not_trained_on(tmp_path):
-    write_episodes(tmp_path, range(10), script_seed=0)
+    write_episodes(tmp_path, range(10))
     seed = list_held_out_seeds(tmp_path)[0]
-    write_episodes(tmp_path, [seed], 1, script_seed=0)
-    assert f"{seed}_1" not in list_training_names(tmp_path)
+    write_episodes(tmp_path, range(10, 15), script_seed=seed)  # Further runs of that episode's script.
+    write_episodes(tmp_path, [seed, 10], 1, script_seed=seed)
+    assert list_training_names(tmp_path).isdisjoint({f"{seed}_0", f"{seed}_1", "10_0", "10_1"})
 
 
-OTHER_ACTIONS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no action and no pixel equals the original's"
-)
+def test_no_copy_among_runs_of_one_script_gets_the_other_side(tmp_path):
+    write_episodes(tmp_path, range(10), script_seed=0)
+    seeds = list_held_out_seeds(tmp_path)
+    write_episodes(tmp_path, range(10), 1, script_seed=0)
+    assert list_held_out_seeds(tmp_path) == sorted(2 * seeds)
 
 
 @pytest.mark.parametrize("episode_count", [7, 10], ids=["only training", "both sides"])
-@pytest.mark.parametrize("dtype", [np.float32, pytest.param(np.float16, marks=OTHER_ACTIONS)])
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
 def test_copies_with_rounded_actions_get_the_side_of_their_original(tmp_path, episode_count, dtype):
     write_episodes(tmp_path, range(episode_count))
     seeds = list_held_out_seeds(tmp_path)

@@ -15,11 +15,12 @@ from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.input_layout import adapt_stem
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import SiteLogs, open_site_logs
+from coframe.site.site_inputs import open_site_logs
+from coframe.site.site_logs import SiteLogs
 from tests.logs import writers
 from tests.logs.bag_writers import build_joint_state, build_twist, list_images, write_mcap
 from tests.logs.test_mixed_logs import POOL_CAMERA, match_site_logs, write_bag
-from tests.logs.test_site_logs import STEM
+from tests.logs.test_site_logs import STEM, open_source
 
 
 @pytest.fixture(scope="module")
@@ -129,11 +130,28 @@ def test_name_of_a_bag_selects_its_episodes_after_a_pause(tmp_path, pattern, exp
     assert [episode.name for episode in logs.episodes] == expected_names
 
 
-def test_one_episode_in_a_larger_unit_is_left_out_and_named(tmp_path, stem):
+def test_one_episode_in_a_larger_unit_is_left_out_and_named_once_the_unit_is_declared(tmp_path, stem):
     for index in range(21):
         write_bag(tmp_path, str(index), scale=1000 if index == 20 else 1)
-    logs, _, adjustments = match_site_logs(tmp_path, stem)
+    with pytest.raises(MismatchError, match=r"--action-scale '\*=1'"):
+        match_site_logs(tmp_path, stem)
+    logs, _, adjustments = match_site_logs(tmp_path, stem, action_scale={"*": 1})
     assert logs.episode_count == 20 and "20/run_0.mcap: the action values" in adjustments[-1]
+
+
+def test_new_episodes_of_an_ambiguous_unit_cost_a_site_none_that_it_has_used(tmp_path, stem):
+    def match_episodes(**options):
+        with open_source(tmp_path, stem, logs=LogOptions(**options)) as source:
+            return source.logs.episode_count, "".join(source.logs.findings.summarize_left_out())
+
+    write_bag(tmp_path / "logs", "radians")
+    assert match_episodes() == (1, "")
+    for index, scale in enumerate((57, 57, 57, 0.5)):
+        write_bag(tmp_path / "logs", f"degrees{index}", scale=scale)
+    for _ in range(2):
+        count, left_out = match_episodes()
+        assert count == 1 and 'action_scale = { "*" = 1 }' in left_out
+    assert match_episodes(action_scale={"*": 1})[0] == 2
 
 
 @pytest.mark.parametrize(
@@ -147,15 +165,11 @@ def test_one_episode_in_a_larger_unit_is_left_out_and_named(tmp_path, stem):
         (57, *[0.5] * 8),
         (57, *[0] * 9),
         (57, 0.5, *[0.01] * 8),
-        pytest.param(
-            (57, *[0.5] * 9),
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="slow motion in degrees has the values of radians"
-            ),
-        ),
+        (57, *[0.5] * 9),
+        (57, *[0.5] * 19),
     ],
 )
-def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_the_pool(tmp_path, stem, scales):
+def test_larger_unit_is_refused_unless_the_unit_is_declared(tmp_path, stem, scales):
     for index, scale in enumerate(scales):
         write_bag(tmp_path, str(index), scale=scale)
     with pytest.raises(MismatchError, match="converts degrees to radians"):
@@ -175,8 +189,7 @@ def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_th
 def test_idle_episodes_do_not_cause_a_refusal(tmp_path, stem, scales, factor, expected_count):
     for index, scale in enumerate(scales):
         write_bag(tmp_path, str(index), scale=scale)
-    action_scale = {} if factor == 1 else {"*": factor}
-    assert match_site_logs(tmp_path, stem, action_scale=action_scale).logs.episode_count == expected_count
+    assert match_site_logs(tmp_path, stem, action_scale={"*": factor}).logs.episode_count == expected_count
 
 
 def test_video_directory_without_search_permission_costs_only_its_data_set(tmp_path, monkeypatch):

@@ -18,7 +18,8 @@ from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs, _compute_round_size, open_site_logs
+from coframe.site.site_inputs import CACHE_DIRECTORY_NAME, open_site_logs
+from coframe.site.site_logs import SiteLogs, _compute_round_size
 from tests.logs import bag_writers, writers
 from tests.logs.writers import write_random_logs
 

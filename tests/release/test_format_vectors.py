@@ -40,9 +40,10 @@ from coframe.protocol.rounds import Receipt
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
+from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.invitations import load_invitation, save_invitations
-from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.settings import format_initial_settings
 from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read_history, read_state
 from coframe.site.work_directory import WORK_DIRECTORY_NAME
 from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status

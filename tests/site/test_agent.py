@@ -25,10 +25,11 @@ from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
+from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
-from coframe.site.settings import SiteSettings, load_settings
+from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry, SiteStore, read_history
 from coframe.site.status import read_status

@@ -21,7 +21,7 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
-from coframe.site.settings import load_settings
+from coframe.site.declaration import load_settings
 from coframe.site.state import read_history
 from tests.administration.live_pool import create_definition, invoke_command, remove_gate_limits
 from tests.site.conftest import QUICK_AUDIT
@@ -83,6 +83,8 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     policy, path = load_settings(tmp_path / "site").disclosure, tmp_path / "site" / "site.toml"
     assert (policy.min_transition_count, policy.min_local_steps, policy.min_quorum) == (128_000, 100, 3)
     path.write_text(path.read_text().replace("# min_transition_count = 128000", "min_transition_count = 0"))
+    assert load_settings(tmp_path / "site").disclosure == policy
+    await run_command("site", "apply", "-d", tmp_path / "site")
     policy = load_settings(tmp_path / "site").disclosure
     assert (policy.min_local_steps, policy.min_quorum) == (20, 1)
 

@@ -12,8 +12,8 @@ from coframe.audit import commitment
 from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import SiteClient, SiteOptions
+from coframe.site.declaration import load_settings
 from coframe.site.log_contributor import LogContributor
-from coframe.site.settings import load_settings
 from coframe.site.trace_checksums import PARITY_FILE_NAME, restore_trace, save_trace_checksums
 from coframe.site.work_directory import get_work_directory
 from tests.site.test_local_faults import interrupt_audit

@@ -168,9 +168,10 @@ async def test_daemon_names_credentials_that_reach_no_node(nodes, site_directory
     await stop_agent(agent)
 
 
-async def test_site_recovers_from_a_changed_digit_of_a_limit_or_names_its_file(pool, site_directory):
+async def test_site_recovers_from_a_changed_digit_of_a_limit_and_names_its_file(pool, site_directory):
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)
-    path = site_directory / ".coframe-limits.json"
+    path = site_directory / ".coframe-inputs.json"
+    assert '"min_local_steps":4' in path.read_text()
     path.write_text(path.read_text().replace('"min_local_steps":4', '"min_local_steps":5'))
-    assert path.name in await run_rounds(pool, site_directory, (2,)) or pool.is_audited(2)
+    assert path.name in await run_rounds(pool, site_directory, (2,)) and pool.is_audited(2)

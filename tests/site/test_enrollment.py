@@ -13,8 +13,8 @@ from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.signatures import SigningKey
 from coframe.site import enrollment
+from coframe.site.declaration import load_settings
 from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME, rotate_key
-from coframe.site.settings import load_settings
 from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 
 pytestmark = pytest.mark.xdist_group("enrollment")

@@ -33,12 +33,14 @@ from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site import site_frame
+from coframe.site.declaration import load_settings
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
-from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
-from coframe.site.settings import SiteSettings, load_settings
+from coframe.site.manifest import MANIFEST_COPY_FILE_NAME, MANIFEST_FILE_NAME
+from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
 from coframe.site.site_frame import ANCHOR_FILE_NAME
-from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
+from coframe.site.site_inputs import HELD_OUT_FILE_NAME
+from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import load_action_map
 from tests.logs.bag_writers import IMAGE, build_joint_state, build_raw_image, write_mcap
 from tests.logs.writers import write_lerobot_episodes
@@ -196,7 +198,14 @@ async def test_every_export_scores_the_logged_values_as_evaluate_does(pool, site
 def test_variants_set_every_log_option_that_changes_the_inputs():
     options = {key for variant in VARIANTS.values() for key in tomllib.loads(variant.options)}
     # These select or refuse episodes, and ``frame_size`` must be the pool's.
-    assert set(LogOptions.__struct_fields__) - options == {"episodes", "check_ranges", "frame_size"}
+    assert set(LogOptions.__struct_fields__) - options == {
+        "episodes",
+        "check_ranges",
+        "frame_size",
+        "held_out",
+        "assume",
+        "static_camera",
+    }
 
 
 async def test_other_data_is_evaluated_without_the_sites_episode_selection(site_directory, tmp_path):
@@ -219,7 +228,7 @@ async def test_tuning_applies_the_sites_episode_selection_only_to_its_own_logs(
     )
     arguments = "site", "finetune", tmp_path / "tuned", "-d", site_directory, "--data", tmp_path / name, "--json"
     assert json.loads(await run_command(*arguments))["held_out_episode_count"] == episode_count // 10
-    for file_name in (INPUT_LAYOUT_FILE_NAME, HELD_OUT_FILE_NAME):
+    for file_name in (MANIFEST_FILE_NAME, HELD_OUT_FILE_NAME):
         assert (site_directory / file_name).exists() == (name == "own.hdf5")
 
 
@@ -277,13 +286,15 @@ async def test_rotation_applies_only_while_it_is_intact_and_its_options_are_unch
     arguments = site_directory, load_settings(site_directory), trained_model[2].stem
     for option in ("check_ranges = false", "action_scale = { x = -1, y = -1 }"):
         settings_path.write_text(f"{settings_path.read_text()}{option}\n")
+        await run_command("site", "apply", "-d", site_directory)
         await run_command("model", "export", path, "--credentials", site_directory)
         assert measure_logged_ratio(path, variant) < 0.7, option
     rotation_path = site_directory / FILE_NAMES[StoredRotation]
-    stored = json.loads(rotation_path.read_text())
-    stored["rows"][0][0] += 10_000
-    rotation_path.write_text(json.dumps(stored))
-    assert load_action_map(*arguments) is None
+    envelope = json.loads(rotation_path.read_text())
+    (stored := envelope["content"])["rows"][0][0] += 10_000
+    for content in (envelope, stored):  # The second is the form of release 0.4.0.
+        rotation_path.write_text(json.dumps(content, separators=(",", ":")))
+        assert load_action_map(*arguments) is None
     del stored["checksum"]
     rotation_path.write_text(json.dumps(stored | {"version": 1}))  # As release 0.3.0 writes it.
     assert load_action_map(*arguments) is not None
@@ -399,12 +410,13 @@ def test_export_follows_exchanged_column_names(tmp_path, trained_model):
     write_named_recording(data := tmp_path / "logs", ["x", "y", "turn"])
     before = export_tensors(tmp_path, trained_model, data)
     after = export_tensors(tmp_path, trained_model, data, rename={"x": "y", "y": "x"})
-    (tmp_path / INPUT_LAYOUT_FILE_NAME).unlink()
+    for name in (MANIFEST_FILE_NAME, MANIFEST_COPY_FILE_NAME):
+        (tmp_path / name).unlink()
     assert before != after == export_tensors(tmp_path, trained_model, data, rename={"x": "y", "y": "x"})
 
 
 @pytest.mark.parametrize(
-    ("name", "is_legacy"), [(INPUT_LAYOUT_FILE_NAME, False), (ANCHOR_FILE_NAME, False), (ANCHOR_FILE_NAME, True)]
+    ("name", "is_legacy"), [(MANIFEST_FILE_NAME, False), (ANCHOR_FILE_NAME, False), (ANCHOR_FILE_NAME, True)]
 )
 def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_path, trained_model, name, is_legacy):
     write_named_recording(data := tmp_path / "logs", ["x", "y", "turn"])
@@ -413,6 +425,8 @@ def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_
         path.write_bytes(safetensors.numpy.save(safetensors.numpy.load(path.read_bytes())))
         assert export_tensors(tmp_path, trained_model, data) == expected
     content = path.read_bytes()
+    if name == MANIFEST_FILE_NAME:
+        (tmp_path / MANIFEST_COPY_FILE_NAME).unlink()
     for index in (*range(0, 280, 20), *range(0, len(content), len(content) // 10)):
         path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
         with pytest.raises(IntegrityError, match=name):
@@ -432,6 +446,7 @@ async def test_restart_applies_changed_units_to_the_tuned_export_without_a_round
     await run_audited_round(pool, site_directory)
     expected = 0.02 * WorldModel.load(site_directory / "tuned").tensors["stem.action.scale"]
     write_settings("after.hdf5", LogVariant(SAME_NAMES + '\naction_scale = { "*" = 0.02 }', 50 * np.eye(3), np.eye(2)))
+    await run_command("site", "apply", "-d", site_directory)
     content, agent = (site_directory / "tuned").read_bytes(), start_agent(site_directory)
     try:
         await wait_until(lambda: agent.done() or (site_directory / "tuned").read_bytes() != content)
@@ -505,6 +520,7 @@ async def test_restart_applies_changed_units_after_a_skipped_revert(pool, site_d
     await agent
     expected = 0.02 * WorldModel.load(path := site_directory / "model").tensors["stem.action.scale"]
     write_settings("after.hdf5", LogVariant(SAME_NAMES + '\naction_scale = { "*" = 0.02 }', 50 * np.eye(3), np.eye(2)))
+    await run_command("site", "apply", "-d", site_directory)
     content, agent = path.read_bytes(), start_agent(site_directory)
     try:
         await wait_until(lambda: agent.done() or path.read_bytes() != content)

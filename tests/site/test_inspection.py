@@ -6,12 +6,13 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from coframe.cli.site.join import _match_pool_inputs
+from coframe.cli.site.inputs import match_pool_inputs
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import open_logs
 from coframe.formats import get_round_format
 from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.manifest import Manifest
 from tests.site.test_commands import run_command
 
 
@@ -43,7 +44,9 @@ async def test_copies_of_a_recording_count_once(
     minimum = int(required_share * open_logs(logs_path).transition_count)
     (site_directory / "site.toml").write_text(f'data = "{data}"\n[disclosure]\nmin_transition_count = {minimum}\n')
     async with PoolClient(credentials) as client:
-        await _match_pool_inputs(client, pool.config, open_logs(data), DisclosurePolicy(min_transition_count=minimum))
+        await match_pool_inputs(
+            client, pool.config, open_logs(data), Manifest(), DisclosurePolicy(min_transition_count=minimum)
+        )
     warnings = capsys.readouterr().err
     report = json.loads(await run_command("site", "disclosure", "-d", site_directory, "--json"))
     assert ["too small" in text for text in (warnings, report["exceeded_limit"] or "")] == [is_declined] * 2

@@ -12,9 +12,10 @@ from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import IntegrityError
 from coframe.site.agent import SiteAgent
 from coframe.site.client import SiteClient, SiteOptions
-from coframe.site.disclosure_policy import DAY_MS, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
+from coframe.site.declaration import load_settings
+from coframe.site.disclosure_policy import DAY_MS, DisclosurePolicy
+from coframe.site.legacy_settings import LIMITS_FILE_NAME
 from coframe.site.log_contributor import LogContributor
-from coframe.site.settings import load_settings
 from coframe.site.state import STATE_FILE_NAME, HistoryEntry, read_history
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import wait_until
@@ -37,7 +38,7 @@ async def read_disclosure(directory):
 async def test_min_quorum_that_release_0_3_0_wrote_is_corrected_once(
     pool, site_directory, version, written, quorum, expected
 ):
-    (site_directory / PINNED_LIMITS_FILE_NAME).write_text('{"min_local_steps":100,"min_quorum":3,"version":2}')
+    (site_directory / LIMITS_FILE_NAME).write_text('{"min_local_steps":100,"min_quorum":3,"version":2}')
     (site_directory / "site.toml").write_text(f"{HEADER}version = {version}\n[disclosure]\nmin_quorum = {written}\n")
     for round_quorum in (quorum, 1, 300):
         pool.records[-1] = replace(pool.open_round(), quorum=round_quorum)

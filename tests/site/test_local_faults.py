@@ -33,11 +33,11 @@ from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
 from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.client import SiteClient
+from coframe.site.declaration import load_settings
 from coframe.site.key_recovery import CERTIFICATE_FILE_NAME
 from coframe.site.log_contributor import LogContributor
-from coframe.site.settings import load_settings
 from coframe.site.site_frame import align_to_site_frame
-from coframe.site.site_logs import HELD_OUT_FILE_NAME
+from coframe.site.site_inputs import HELD_OUT_FILE_NAME
 from coframe.site.state import DirectoryLockedError, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.site import agent
-from coframe.site.settings import load_settings
+from coframe.site.declaration import load_settings
 
 
 async def test_refused_session_does_not_cancel_a_report_in_progress(pool, site_directory, monkeypatch):

@@ -10,8 +10,10 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
-from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, PinnedLimits
-from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.declaration import load_settings
+from coframe.site.disclosure_policy import PinnedLimits
+from coframe.site.legacy_settings import LIMITS_FILE_NAME
+from coframe.site.settings import format_initial_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.work_directory import get_work_directory
 
@@ -67,7 +69,7 @@ JOINED_LIMITS = "[disclosure]\nmin_local_steps = 20\nmin_quorum = 2\n"
     ],
 )
 def test_low_limits_apply_only_in_a_trial_or_by_the_operators_choice(tmp_path, text, expected):
-    (tmp_path / PINNED_LIMITS_FILE_NAME).write_text('{"min_local_steps":20,"min_quorum":2,"version":2}')
+    (tmp_path / LIMITS_FILE_NAME).write_text('{"min_local_steps":20,"min_quorum":2,"version":2}')
     (tmp_path / "site.toml").write_text(text)
     policy = load_settings(tmp_path).disclosure
     assert (policy.min_local_steps, policy.min_quorum) == expected

@@ -13,7 +13,7 @@ from coframe.protocol.config_files import ConfigError, convert_config
 def build_log_options(arguments: Mapping[str, Any], base: LogOptions | None = None) -> LogOptions:
     """Return ``base``, or the defaults, with each of ``arguments`` that was given."""
     changes = {key: value for key, value in arguments.items() if value not in (None, ())}
-    for key in changes.keys() & {"episodes", "assume"}:
+    for key in changes.keys() & {"episodes", "assume", "held_out"}:
         changes[key] = split_names(changes[key])
     for key in changes.keys() & {"rename", "camera_rename", "action_scale", "state_scale"}:
         changes[key] = _parse_assignments(key, split_names(changes[key]))

@@ -12,6 +12,7 @@ from coframe.aggregation.assets import decode_assets
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import print_json, reserve_standard_output
+from coframe.cli.site.settings import load_site_settings
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
@@ -26,10 +27,10 @@ from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import is_round_aborted, is_round_lost
-from coframe.site.input_layout import load_input_layout
+from coframe.site.manifest import read_manifest
 from coframe.site.revision_commands import find_round_config
-from coframe.site.settings import load_settings
 from coframe.site.site_export import Export, build_site_export, describe_revision
+from coframe.site.site_inputs import hash_match
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import load_action_map
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
@@ -103,13 +104,13 @@ async def _build_export(
     metadata = describe_revision(pool, revision.number, hash_message(revision))
     if site_directory is None:
         return Export(export_model(config.model, assets.stem, weights, metadata), metadata)
-    settings, layout = load_settings(site_directory), None
+    settings, layout = load_site_settings(site_directory, None), None
     if settings.data is not None:
         with closing(SiteLogs(site_directory, settings, round_config=round_config or config)) as logs:
             layout = logs.resolve_layout(assets.stem)
-    elif (layout := load_input_layout(site_directory, None, settings.logs, assets.stem)) is None and (
-        settings.logs.action_scale or settings.logs.state_scale
-    ):
+    elif (manifest := read_manifest(site_directory)).match_hash == hash_match(settings.logs, assets.stem):
+        layout = manifest.layout
+    elif settings.logs.action_scale or settings.logs.state_scale:
         path = site_directory / SETTINGS_FILE_NAME
         raise ConfigError(f"action_scale and state_scale apply to the logs' columns; set `data` in {path}")
     action_map = load_action_map(site_directory, settings, assets.stem)

@@ -47,6 +47,7 @@ class Findings:
     missing: list[str] = field(default_factory=list)  # One message for each episode or file.
     unreadable: list[str] = field(default_factory=list)
     left_out: list[LeftOut] = field(default_factory=list)  # What an assumption would add.
+    exclusions: list[str] = field(default_factory=list)  # Readable episodes that a site leaves out, with the cause.
     notes: dict[str, None] = field(default_factory=dict)  # An ordered set.
     dropped_frames: Counter[str] = field(default_factory=Counter)  # By cause.
     ignored_files: Counter[str] = field(default_factory=Counter)  # By cause.
@@ -54,12 +55,18 @@ class Findings:
     def add_note(self, note: str) -> None:
         self.notes[note] = None
 
-    def summarize(self) -> list[str]:
-        """Return a few lines that give a count and a cause for each kind of finding."""
+    def _summarize_unread(self) -> list[str]:
         lists = {"missing episodes": self.missing, "unreadable episodes or files": self.unreadable}
         lines = [f"{label}: {len(items):,}, such as: {items[0]}" for label, items in lists.items() if items]
-        lines += ["; ".join(group.format_lines()) for group in self.left_out]
-        lines += list(self.notes)[:SUMMARY_NOTE_COUNT]
+        return lines + ["; ".join(group.format_lines()) for group in self.left_out]
+
+    def summarize_left_out(self) -> list[str]:
+        """Return a few lines that say which episodes a site does not use, and what would add them."""
+        return self._summarize_unread() + self.unreadable[1:SUMMARY_NOTE_COUNT] + self.exclusions
+
+    def summarize(self) -> list[str]:
+        """Return a few lines that give a count and a cause for each kind of finding."""
+        lines = self._summarize_unread() + list(self.notes)[:SUMMARY_NOTE_COUNT]
         if len(self.notes) > SUMMARY_NOTE_COUNT:
             lines.append(f"further notes: {len(self.notes) - SUMMARY_NOTE_COUNT:,}; see `coframe data inspect --json`")
         for label, counts in (("dropped frames", self.dropped_frames), ("ignored files", self.ignored_files)):

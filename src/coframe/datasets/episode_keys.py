@@ -27,10 +27,10 @@ def _derive_key(domain: str, *parts: bytes) -> int:
     return int.from_bytes(derive_bytes(domain, *parts, length=8), "little")
 
 
-def _encode_actions(actions: Values) -> bytes:
-    """Round to float32, as a conversion to LeRobot does, so that such a copy has its original's keys."""
+def _encode_actions(actions: Values, precision: type[np.floating] = np.float32) -> bytes:
+    """Round as a conversion to another format does, so that such a copy has its original's keys."""
     with np.errstate(over="ignore"):
-        return actions.astype(np.float32).astype(np.float64).tobytes()
+        return actions.astype(precision).astype(np.float64).tobytes()
 
 
 def combine_keys(domain: str, keys: EpisodeKeys, other: EpisodeKeys | bytes) -> EpisodeKeys:
@@ -51,6 +51,7 @@ def compute_version_keys(episodes: EpisodeTable) -> EpisodeKeys:
 class ContentKeys(NamedTuple):
     prefix: int  # Of the actions up to where they have varied, and of the first and the last of those frames.
     actions: int  # Of those actions alone.
+    rounded_actions: int  # The same in float16.
     start: int  # Of the first frame and 16 actions, which distinct episodes can share. Release 0.3.0 stored this.
     has_varied_start: bool
     has_varied_actions: bool
@@ -79,7 +80,7 @@ def _compute_content_key(
     reader, frames = episode.source.reader, range(episode.frame_count)
     images: list[Frame] = []
     if not frames:
-        return ContentKeys(episode_id, episode_id, episode_id, False, False)
+        return ContentKeys(episode_id, episode_id, episode_id, episode_id, False, False)
     try:
         actions = first_actions = _read_actions(episode, frames[:_HASHED_ROW_COUNT])
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
@@ -96,9 +97,10 @@ def _compute_content_key(
     has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
     has_varied_actions = int((actions[1:] != actions[:-1]).any(axis=1).sum()) >= _MIN_CHANGE_COUNT
     actions_key = _derive_key("episode actions", _encode_actions(actions))
+    rounded_key = _derive_key("episode actions", _encode_actions(actions, np.float16))
     frame_digest = derive_bytes("first frame", *(image.tobytes() for image in images[:1]), length=8)
     short_key = _derive_key("short episode", frame_digest, actions.tobytes()) if len(actions) == len(frames) else 0
-    keys = ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions, short_key)
+    keys = ContentKeys(prefix_key, actions_key, rounded_key, start_key, has_varied_start, has_varied_actions, short_key)
     for row_count in sorted((count for count in short_keys if count < len(actions)), reverse=True):
         earlier_actions, earlier_images = actions[:row_count].tobytes(), images[:1]
         if (earlier_key := _derive_key("short episode", frame_digest, earlier_actions)) in short_keys[row_count]:

@@ -10,6 +10,7 @@ import numpy as np
 from coframe.datasets.disk_cache import derive_key
 from coframe.datasets.episode_table import IndexedEpisode
 from coframe.datasets.logs import Logs
+from coframe.datasets.naming import VECTOR_KINDS, VectorKind
 from coframe.datasets.ranges import find_unit_ratio
 from coframe.datasets.reader import LogError, Vectors
 from coframe.model.inputs import InputSpecification
@@ -19,6 +20,7 @@ _MAX_SEGMENT_COUNT = 16
 
 
 class UnitMismatch(NamedTuple):
+    kind: VectorKind
     ratio: float  # Of the episode's values to the pool's.
     message: str
 
@@ -26,11 +28,11 @@ class UnitMismatch(NamedTuple):
 def _find_mismatch(
     inputs: InputSpecification, episode: IndexedEpisode, segments: Sequence[Vectors]
 ) -> UnitMismatch | None:
-    for kind, columns in (("action", inputs.actions), ("state", inputs.states)):
+    for kind, columns in zip(VECTOR_KINDS, (inputs.actions, inputs.states), strict=True):
         values = np.concatenate([getattr(segment, f"{kind}s") for segment in segments])
         if columns and (ratio := find_unit_ratio(values, columns)):
             message = f"the {kind} values of episode {episode.name} are about {ratio:.3g} times the pool's"
-            return UnitMismatch(ratio, f"{episode.path}: {message}")
+            return UnitMismatch(kind, ratio, f"{episode.path}: {message}")
     return None
 
 

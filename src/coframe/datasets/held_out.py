@@ -1,6 +1,5 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
-import fcntl
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -32,13 +31,14 @@ from coframe.datasets.episode_keys import (
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
 from coframe.datasets.reader import LogError, is_transient_error
 from coframe.protocol.errors import IntegrityError
-from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, lock_file, write_file_atomically
 
 MIN_EPISODE_COUNT = 8
 MIN_HELD_OUT_COUNT = 2
 EPISODES_PER_HELD_OUT = 10
 _KEY_VERSION = 2
-_MAX_ENCODING_COUNT = 3  # More episodes with equal actions and different frames are runs of one script.
+_MAX_ENCODING_COUNT = 3  # More episodes with an equal key and different frames share an idle start or a script.
+_ACTION_KEY_COUNT = 3  # Of an episode's last actions, of its first ones, and of those in float16.
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
 
@@ -54,7 +54,7 @@ class _StoredKeys(NamedTuple):
     training: EpisodeKeys
     held_out: EpisodeKeys
     provisional: EpisodeKeys  # See `_group_provisional_copies`.
-    contents: EpisodeKeys  # A row for each version that was read: its key, its content key and two keys of its actions.
+    contents: EpisodeKeys  # A row for each version that was read: its key, its content key and the keys of its actions.
     is_legacy: bool  # Release 0.3.0 stored the file.
     anchors: Anchors = NO_ANCHORS  # Sorted. Their keys are in `training` or `held_out`.
     short_episodes: EpisodeKeys = np.empty((0, 2), np.uint64)  # See `compute_content_keys`.
@@ -98,7 +98,7 @@ def _group_provisional_copies(
 
 def _look_up_contents(version_keys: EpisodeKeys, contents: EpisodeKeys) -> EpisodeKeys:
     """Return [key, episode]: the content key and the action keys in `contents`, or else the episode's version key."""
-    keys, is_stored = np.tile(version_keys, (3, 1)), np.isin(version_keys, contents[:, 0])
+    keys, is_stored = np.tile(version_keys, (1 + _ACTION_KEY_COUNT, 1)), np.isin(version_keys, contents[:, 0])
     stored_versions, first_rows = np.unique(contents[:, 0], return_index=True)
     keys[:, is_stored] = contents[first_rows[np.searchsorted(stored_versions, version_keys[is_stored])], 1:].T
     return keys
@@ -156,9 +156,6 @@ class HeldOutSplit:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
-    def is_count_sufficient(self, transition_count: int) -> bool:
-        return transition_count >= self._min_transition_count
-
     def load_known_keys(self) -> EpisodeKeys:
         """Return the keys of both sides, which include the id of each episode that the site has used."""
         training_keys, held_out_keys, *_ = self._load_keys()
@@ -194,8 +191,7 @@ class HeldOutSplit:
 
         `reading_key` identifies the options and the reader, on which the keys of an episode's content depend.
         """
-        with self._path.with_suffix(".lock").open("a") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
+        with lock_file(self._path.with_suffix(".lock")):  # The daemon and a command may both find new episodes.
             training_keys, held_out_keys, provisional, contents, is_legacy, *_ = stored = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
@@ -250,8 +246,12 @@ class HeldOutSplit:
             matched_starts = combine_keys("matched start", content["start"], b"")
             look_up_sides(content["start"], ~np.isin(matched_starts, stored_keys) | (content["has_varied_start"] > 0))
             matched_starts = np.where(np.isin(content["start"], stored_keys), matched_starts, content_keys)
-            # Scripted episodes share their actions, so those alone never assign an episode to the training side.
-            action_keys = ending_keys, np.where(content["has_varied_actions"], content["actions"], content_keys)
+            # Equal actions mean the same side: a copy that was encoded again looks like another run of a script.
+            first_keys = content["actions"], content["rounded_actions"]
+            action_keys = (
+                ending_keys,
+                *(np.where(content["has_varied_actions"], keys, content_keys) for keys in first_keys),
+            )
             for keys in action_keys:
                 assign_sides(False, np.isin(keys, np.setdiff1d(held_out_keys, training_keys)))
             has_training_actions = np.isin(action_keys, np.setdiff1d(training_keys, held_out_keys)).any(axis=0)
@@ -297,10 +297,9 @@ class HeldOutSplit:
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
             is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
             counts = None if is_provisional else transition_counts
-            read_contents = np.stack([read_version_keys, content_keys, ending_keys, content["actions"]], 1)[is_read]
+            read_contents = np.stack([read_version_keys, content_keys, *action_keys], 1)[is_read]
             contents = np.concatenate([read_contents, contents[~np.isin(contents[:, 0], read_contents[:, 0])]])
             content_keys, *shared_keys = _look_up_contents(read_version_keys, contents)
-            shared_keys = [_replace_scripted_keys(keys, content_keys) for keys in shared_keys]
             group_keys = _group_provisional_copies(content_keys, action_keys, provisional, training_keys)
             copies = _Copies(group_keys, _merge_groups([group_keys, *shared_keys]))
             # An episode with the actions of a training episode, also of a deleted one, can be its copy.
@@ -343,6 +342,15 @@ class HeldOutSplit:
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
             return Assignment(is_held_out, problems, version_keys, is_ambiguous)
 
+    def add_copies(
+        self, is_named: NDArray[np.bool_], version_keys: EpisodeKeys, reading_key: bytes
+    ) -> NDArray[np.bool_]:
+        """Return `is_named` with the copies of those episodes, but not with the other runs of their scripts."""
+        read_version_keys = combine_keys("version as read", version_keys, reading_key)
+        content_keys, *action_keys = _look_up_contents(read_version_keys, self._load_keys().contents)
+        groups = _merge_groups([content_keys, *(_replace_scripted_keys(keys, content_keys) for keys in action_keys)])
+        return np.isin(groups, groups[is_named])
+
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""
         if isinstance(key := compute_prefix_key(episode), LogError):
@@ -383,12 +391,15 @@ class HeldOutSplit:
         is_held_out[is_candidate & np.isin(groups, groups[chosen])] = True
 
     def _load_keys(self) -> _StoredKeys:
-        no_provisional, no_contents = np.empty((0, 3), np.uint64), np.empty((0, 4), np.uint64)
+        no_provisional, no_contents = (np.empty((0, size + _ACTION_KEY_COUNT), np.uint64) for size in (1, 2))
         if not self._path.exists():
             return _StoredKeys(np.empty(0, np.uint64), np.empty(0, np.uint64), no_provisional, no_contents, False)
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
             provisional, contents = sides.get("provisional", no_provisional), sides.get("contents", no_contents)
+            # Release 0.4.0 stored no key of the rounded actions.
+            provisional = np.pad(provisional, [(0, 0), (0, no_provisional.shape[1] - provisional.shape[1])], "edge")
+            contents = np.pad(contents, [(0, 0), (0, no_contents.shape[1] - contents.shape[1])], "edge")
             keys = _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
             return keys._replace(
                 anchors=sides.get("bag_anchors", keys.anchors),

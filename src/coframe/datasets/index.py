@@ -17,7 +17,6 @@ import numpy as np
 from coframe.datasets.assumptions import Ambiguity, group_ambiguities
 from coframe.datasets.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
 from coframe.datasets.disk_cache import DiskCache, load_or_read
-from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.datasets.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.datasets.logs import Logs, is_match
 from coframe.datasets.naming import (
@@ -29,7 +28,6 @@ from coframe.datasets.naming import (
     has_several_cameras,
     is_equivalent_camera,
     is_renamed_to,
-    list_camera_words,
     normalize_name,
     rename_camera,
     rename_columns,
@@ -37,6 +35,14 @@ from coframe.datasets.naming import (
 )
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import ChoiceError, Columns, LogError, Recording
+from coframe.datasets.selection import (
+    BAG_FORMATS,
+    InputGroup,
+    InputSelection,
+    get_format_family,
+    index_selected_inputs,
+    normalize_keys,
+)
 from coframe.datasets.workers import Workers
 
 PoolNames = tuple[tuple[str, ...], tuple[str, ...]]  # Of the pool's action columns and state columns.
@@ -44,7 +50,6 @@ PoolNames = tuple[tuple[str, ...], tuple[str, ...]]  # Of the pool's action colu
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
 _MAX_AMBIGUOUS_SHARE = 1 / 3  # Of the logs' bytes.
-_BAG_FORMATS = ("mcap", "rosbag2_sqlite", "rosbag1")
 _EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
 
 
@@ -99,7 +104,9 @@ def _index_recording(
     def load_recording(**arguments: frozenset[tuple[str, int]]) -> Recording:
         index_files = partial(_import_reader(found.module_name, found.paths[0]).index_recording, **arguments)
         # The other options apply after indexing.
-        read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
+        read_options = msgspec.structs.replace(
+            options, episodes=(), frame_stride=None, check_ranges=True, static_camera=None, held_out=()
+        )
         is_any_camera = allow_any_camera and options.camera is None
         recording: Recording = load_or_read(
             cache,
@@ -126,6 +133,19 @@ def _index_recording(
     available_cameras = [rename_camera(camera, keys, options) for camera in keys]
     cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
     return replace(recording, available_cameras=available_cameras, cameras=cameras)
+
+
+def _index_selected_recording(
+    options: LogOptions,
+    selection: InputSelection,
+    allow_any_camera: bool,
+    cache: DiskCache | None,
+    used_columns: tuple[Columns, Columns] | None,
+    found: FoundRecording,
+) -> Recording | LogError:
+    return index_selected_inputs(
+        lambda selected: _index_recording(selected, allow_any_camera, cache, used_columns, found), options, selection
+    )
 
 
 def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
@@ -189,21 +209,19 @@ class _Group:
     def count_frames(self) -> int:
         return int(np.frombuffer(self.rows, ROW_TYPE)["frame_count"].sum())
 
+    def build_input_group(self) -> InputGroup:
+        example = self.example
+        cameras = () if _has_several_cameras(example) else example.cameras
+        keys = {get_format_family(example): example.actions.keys}
+        ids = np.frombuffer(self.rows, ROW_TYPE)["id"].copy()
+        return InputGroup(InputSelection(cameras, keys, example.has_measured_action), ids)
+
     def describe_recordings(self) -> str:
         return str(self.example.path) + (f" (and {self.recording_count - 1} more)" if self.recording_count > 1 else "")
 
 
-def _get_format_family(recording: Recording) -> str:
-    """The formats of one family give a camera or an action the same key."""
-    return "bag" if recording.format in _BAG_FORMATS else recording.format.partition("_v")[0]
-
-
 def _has_several_cameras(recording: Recording) -> bool:
     return has_several_cameras(recording.available_cameras)
-
-
-def _have_equal_keys(first: Sequence[str], second: Sequence[str]) -> bool:
-    return [key.lstrip("/") for key in first] == [key.lstrip("/") for key in second]
 
 
 def _has_columns(actual: Columns, expected: Columns) -> bool:
@@ -224,9 +242,11 @@ def _describe_inputs(recording: Recording) -> str:
 
 
 class _IndexBuilder:
-    def __init__(self, path: Path, options: LogOptions, used_columns: tuple[Columns, Columns] | None) -> None:
+    def __init__(
+        self, path: Path, options: LogOptions, selection: InputSelection, used_columns: tuple[Columns, Columns] | None
+    ) -> None:
         self._path, self._options, self._file = path, options, EpisodeFile()
-        self._used_columns = used_columns
+        self._selection, self._used_columns = selection, used_columns
         self.findings = Findings()
         self._ambiguities: list[Ambiguity] = []
         self._named_problems: set[str] = set()  # The messages of unreadable episodes whose names are known.
@@ -240,7 +260,7 @@ class _IndexBuilder:
 
     def _is_selected(self, recording: Recording, name: str) -> bool:
         """A bag's name selects all of its episodes, which get the suffix :N when the bag gains a second one."""
-        names = {name, re.sub(r":\d+$", "", name)} if recording.format in _BAG_FORMATS else {name}
+        names = {name, re.sub(r":\d+$", "", name)} if recording.format in BAG_FORMATS else {name}
         patterns = {pattern for pattern in self._options.episodes if any(is_match(key, str(pattern)) for key in names)}
         self._matched_patterns |= patterns
         return bool(patterns) or not self._options.episodes
@@ -283,47 +303,59 @@ class _IndexBuilder:
             source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, str(name))
             group.rows += self._file.append_episodes(source, episodes).tobytes()
             group.recording_count += 1
-            group.episode_count += 1 if recording.format in _BAG_FORMATS else len(episodes)
-
-    def _can_be_same_camera(self, recording: Recording, reference: Recording) -> bool:
-        """Compare the default cameras of two formats. A key such as /camera/image_raw can name any camera."""
-        camera, expected = recording.cameras[0], reference.cameras[0]
-        if is_equivalent_camera(camera, expected):
-            return True
-        if _has_several_cameras(recording):
-            return False  # Its first camera is an arbitrary one.
-        if list_camera_words(expected):
-            return not list_camera_words(camera)
-        others = (group.example.cameras[0] for group in self._groups.values())
-        return all(is_equivalent_camera(camera, other) for other in others if list_camera_words(other))
+            group.episode_count += 1 if recording.format in BAG_FORMATS else len(episodes)
 
     def _has_other_camera(self, recording: Recording, reference: Recording) -> bool:
-        if _have_equal_keys(recording.cameras, reference.cameras):
+        """Compare two default cameras. In another format, the first of several cameras must have an equivalent key."""
+        if self._options.camera or self._selection.cameras:
+            return False
+        if normalize_keys(recording.cameras) == normalize_keys(reference.cameras):
             return False
         cameras = recording.cameras[0], reference.cameras[0]
         if is_renamed_to(*cameras, self._options) or is_renamed_to(cameras[1], cameras[0], self._options):
             return False
-        is_same_family = _get_format_family(recording) == _get_format_family(reference)
-        return is_same_family or not self._can_be_same_camera(recording, reference)
+        return get_format_family(recording) == get_format_family(reference) or not is_equivalent_camera(*cameras)
 
-    def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
-        """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
-        if recording.has_measured_action and not reference.has_measured_action:
-            return False
-        if self._options.camera is None and self._has_other_camera(recording, reference):
-            return False
-        has_other_action = self._options.action is None and not _have_equal_keys(
-            recording.actions.keys, reference.actions.keys
-        )
-        if has_other_action and _get_format_family(recording) == _get_format_family(reference):
-            return False
+    def _has_vectors(self, recording: Recording, reference: Recording) -> bool:
+        """Whether `recording` has the columns of `reference`, and commands if that has commands."""
         used_columns = self._used_columns or (reference.actions, reference.states)
-        return all(map(_has_columns, (recording.actions, recording.states), used_columns))
+        has_columns = all(map(_has_columns, (recording.actions, recording.states), used_columns))
+        return has_columns and (reference.has_measured_action or not recording.has_measured_action)
 
-    def _choose_reference(
-        self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys
-    ) -> Recording:
-        """Prefer commands, then the columns `pool_names`, then the inputs of the most `known_ids` and episodes."""
+    def _find_other_action(self, recording: Recording, reference: Recording) -> Recording | None:
+        """Return a recording of the same format family whose default action keys conflict with those of `recording`."""
+        family, others = get_format_family(recording), [reference]
+        if family != get_format_family(reference):
+            others = [group.example for group in self._groups.values() if self._has_vectors(group.example, reference)]
+        for other in others if self._options.action is None else ():
+            if get_format_family(other) == family and (
+                normalize_keys(other.actions.keys) != normalize_keys(recording.actions.keys)
+            ):
+                return other
+        return None
+
+    def _describe_ambiguity(self, recording: Recording, reference: Recording) -> str | None:
+        """Name the option that chooses between two recordings which both have the columns."""
+        if recording.has_measured_action != reference.has_measured_action or not self._has_vectors(
+            recording, reference
+        ):
+            return None
+        if self._has_other_camera(recording, reference):
+            first, second = reference.cameras[0], recording.cameras[0]
+            return (
+                f"{reference.path} has the camera {first}, and {recording.path} has {second}. Set `camera` to one of "
+                f"them, as in --camera '{first}'; {format_rename_advice(second, first)}"
+            )
+        if not self._selection.action_keys and (other := self._find_other_action(recording, reference)):
+            first, second = (",".join(item.actions.keys) for item in (other, recording))
+            return (
+                f"{other.path} has the action {first}, and {recording.path} has {second}. Set `action` to one of them, "
+                f"as in --action '{first}'"
+            )
+        return None
+
+    def _choose_reference(self, prefer_commands: bool, pool_names: PoolNames | None) -> Recording:
+        """Prefer commands, then the columns `pool_names`, then the inputs of the most episodes."""
 
         def get_inputs(recording: Recording) -> object:
             return recording.cameras, *(
@@ -331,7 +363,7 @@ class _IndexBuilder:
             )
 
         def get_action_counts(recording: Recording) -> Counter[object]:
-            return action_counts[get_inputs(recording), _get_format_family(recording), recording.has_measured_action]
+            return action_counts[get_inputs(recording), get_format_family(recording), recording.has_measured_action]
 
         def has_most_common_action(recording: Recording) -> bool:
             """Without `action`, recordings of the reference's format family with other action keys are left out."""
@@ -344,8 +376,6 @@ class _IndexBuilder:
             return (
                 are_commands_first and not recording.has_measured_action,
                 pool_names is not None and all(map(has_expected_columns, vectors, pool_names)),
-                known_counts[inputs],
-                known_counts[inputs, recording.actions.keys] if self._options.action is None else 0,
                 counts[inputs],
                 self._describe_unmatched_scale(recording) is None,
                 has_most_common_action(recording),
@@ -361,14 +391,12 @@ class _IndexBuilder:
             )
             return by_recordings if self._describe_unmatched_scale(by_episodes) else by_episodes
 
-        known_counts, recording_counts, episode_counts, frame_counts = (Counter[object]() for _ in range(4))
+        recording_counts, episode_counts, frame_counts = (Counter[object]() for _ in range(3))
         action_counts = defaultdict[object, Counter[object]](Counter)
         for group in self._groups.values():
             get_action_counts(group.example)[group.example.actions.keys] += group.episode_count
             recording_counts[inputs := get_inputs(group.example)] += group.recording_count
             episode_counts[inputs] += group.episode_count
-            known_count = int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())
-            known_counts.update({inputs: known_count, (inputs, group.example.actions.keys): known_count})
             frame_counts[inputs] += group.count_frames()
         examples = [group.example for group in self._groups.values()]
         preferred, common = find_most_common(are_commands_first=True), find_most_common(are_commands_first=False)
@@ -409,20 +437,23 @@ class _IndexBuilder:
                     return f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}"
         return None
 
-    def build_logs(self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys) -> Logs:
+    def build_logs(self, prefer_commands: bool, pool_names: PoolNames | None) -> Logs:
         self.findings.left_out = group_ambiguities(self._ambiguities, self._options.assume)
         self._check_selection()
-        reference = self._choose_reference(prefer_commands, pool_names, known_ids)
+        reference = self._choose_reference(prefer_commands, pool_names)
         findings, rows, formats = self.findings, bytearray(), set()
         if message := self._describe_unmatched_scale(reference):
             raise LogError(message)
-        has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
-        has_column_choice = has_action_choice = False
+        has_column_choice, ambiguities, action_keys = False, [], {}
         for group in self._groups.values():
             example, recordings = group.example, group.describe_recordings()
-            if not self._is_compatible(example, reference):
-                has_camera_choice |= example.cameras != reference.cameras
-                has_action_choice |= self._options.action is None and example.actions.keys != reference.actions.keys
+            has_other_camera = self._has_other_camera(example, reference)
+            if (
+                has_other_camera
+                or self._find_other_action(example, reference)
+                or not self._has_vectors(example, reference)
+            ):
+                ambiguities.append(self._describe_ambiguity(example, reference))
                 has_column_choice |= not (
                     _has_columns(example.actions, reference.actions) and _has_columns(example.states, reference.states)
                 )
@@ -432,12 +463,15 @@ class _IndexBuilder:
                     findings.add_note(f"{recordings} has no message of {format_names(reference.actions.keys)}")
                 else:
                     message = f"{recordings} has {actual}, expected {expected} as elsewhere"
-                    if self._options.camera is None and self._has_other_camera(example, reference):
+                    if has_other_camera:
                         message += f"; {format_rename_advice(example.cameras[0], reference.cameras[0])}"
+                    elif self._has_vectors(example, reference):
+                        message += f'; to use it instead, set action = "{",".join(example.actions.keys)}" under [logs]'
                     findings.unreadable.append(message)
                 continue
             rows += group.rows
             formats.add(example.format)
+            action_keys[get_format_family(example)] = example.actions.keys
             if not all(map(is_equivalent_camera, example.cameras, reference.cameras)):
                 findings.add_note(
                     f"the camera names differ: {recordings} has {format_names(example.cameras)}, "
@@ -459,10 +493,12 @@ class _IndexBuilder:
             *inputs,
             episodes,
             findings,
-            has_camera_choice,
+            self._selection,
+            InputSelection(reference.cameras, action_keys, reference.has_measured_action),
+            [group.build_input_group() for group in self._groups.values()],
+            list(filter(None, ambiguities)),
             has_column_choice,
             incomplete_names=frozenset(self._incomplete_names),
-            has_action_choice=has_action_choice,
         )
 
     def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
@@ -500,7 +536,7 @@ def open_logs(
     used_columns: tuple[Columns, Columns] | None = None,
     prefer_commands: bool = True,
     pool_names: PoolNames | None = None,
-    known_ids: EpisodeKeys = NO_KEYS,
+    selection: InputSelection | None = None,
 ) -> Logs:
     """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
@@ -509,15 +545,19 @@ def open_logs(
     With `used_columns`, a recording needs only those action and state columns, and not all that most recordings have.
     Without `prefer_commands`, the default action is that of most recordings, also if it is a joint state.
     With `pool_names`, recordings that have those columns take precedence over more common ones.
-    After that, the inputs of the episodes in `known_ids` do.
+    With `selection`, recordings are read with its keys, and those without them are left out.
     """
     options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
     if not path.exists():
         raise LogError(f"{path} does not exist")
-    builder = _IndexBuilder(path, options, used_columns)
+    selection = selection or InputSelection()
+    builder = _IndexBuilder(path, options, selection, used_columns)
     found = find_recordings(path, builder.findings, set(), index_cache)
     found, listed = tee(_join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache))
-    results = workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache, used_columns), found)
+    index_recording = partial(
+        _index_selected_recording, options, selection, allow_any_camera, index_cache, used_columns
+    )
+    results = workers.map_items(index_recording, found)
     choice_errors, recording_count = {}, 0
     for result, found_recording in zip(results, listed, strict=True):
         if isinstance(result, LogError):
@@ -528,8 +568,8 @@ def open_logs(
             builder.add_recording(result)
             recording_count += bool(result.episodes)
     # A few ambiguous recordings do not cost the others. Their episodes are unknown, so file sizes are compared too.
-    if choice_errors and len(choice_errors) >= recording_count:
+    if choice_errors and not selection.action_keys and len(choice_errors) >= recording_count:
         total_size = _compute_total_size(find_recordings(path, Findings(), set(), index_cache))
         if not recording_count or _compute_total_size(choice_errors) >= _MAX_AMBIGUOUS_SHARE * total_size:
             raise next(iter(choice_errors.values()))
-    return replace(builder.build_logs(prefer_commands, pool_names, known_ids), index_cache=index_cache)
+    return replace(builder.build_logs(prefer_commands, pool_names), index_cache=index_cache)

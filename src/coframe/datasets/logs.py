@@ -1,5 +1,6 @@
 """An opened set of logs: its episodes, with the same named columns for all of them."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
@@ -16,6 +17,7 @@ from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.naming import find_counterparts
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import Columns, Frame, LogError, Values, Vectors
+from coframe.datasets.selection import InputGroup, InputSelection
 from coframe.datasets.workers import Workers
 from coframe.model.stem import resize_frames
 
@@ -94,11 +96,13 @@ class Logs:
     states: Columns
     episodes: EpisodeTable
     findings: Findings
-    has_camera_choice: bool = False  # Some recording has, or is left out for, another camera than it is read with.
+    required_selection: InputSelection  # What `open_logs` was given.
+    selection: InputSelection  # The keys of `episodes`.
+    groups: Sequence[InputGroup]  # Also of the recordings that are left out.
+    ambiguities: Sequence[str]  # Why recordings that are left out could be the intended ones, and the deciding option.
     has_column_choice: bool = False  # Some recording is left out, and lacks one of the columns.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
     incomplete_names: frozenset[tuple[str, str]] = frozenset()  # The (kind, name) of `Recording.incomplete_columns`.
-    has_action_choice: bool = False  # `action` is not set, and a recording that is left out has other action keys.
 
     @property
     def action_width(self) -> int:
@@ -135,6 +139,21 @@ class Logs:
     @property
     def _vector_format(self) -> _VectorFormat:
         return _VectorFormat(self.actions.names, self.states.names, self.options)
+
+    def find_named_episodes(self, patterns: Sequence[str | int]) -> tuple[NDArray[np.bool_], list[str]]:
+        """Return which episodes `patterns` name, and the patterns that name none.
+
+        A pattern matches an episode's name, RECORDING/NAME, or the path of the recording or of a directory above it.
+        """
+        is_named, unmatched = np.zeros(self.episode_count, bool), set(map(str, patterns))
+        for index, episode in enumerate(self.episodes if patterns else ()):
+            recording = Path(episode.source.recording_name)
+            names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # The second is that of a whole bag.
+            paths = [recording, *recording.parents[:-1], *(recording / name for name in names)]
+            names |= {str(root / path) for path in paths for root in (Path(), self.path.absolute())}
+            matches = {item for item in map(str, patterns) if any(is_match(name, item.rstrip("/")) for name in names)}
+            is_named[index], unmatched = bool(matches), unmatched - matches
+        return is_named, sorted(unmatched)
 
     def read_vectors(self, episode: IndexedEpisode, frames: range) -> Vectors:
         """Return finite values, scaled, in the order of `actions.names` and `states.names`."""

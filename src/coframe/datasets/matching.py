@@ -4,32 +4,32 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from statistics import median_low
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.datasets.episode_units import find_unit_mismatches
-from coframe.datasets.index import PoolNames, open_logs
-from coframe.datasets.logs import Logs, get_column_factor
+from coframe.datasets.index import open_logs
+from coframe.datasets.logs import Logs, get_column_factor, is_match
 from coframe.datasets.naming import (
     VectorKind,
     choose_default_camera,
     find_counterparts,
     format_names,
     has_expected_columns,
-    has_several_cameras,
     is_alias,
+    is_camera_named,
     is_equivalent_camera,
     is_same_camera,
     list_surplus_positions,
 )
+from coframe.datasets.options import LogOptions, split_names
 from coframe.datasets.ranges import (
     MAX_MAGNITUDE_RATIO,
     describe_flipped_signs,
     describe_range_mismatch,
-    find_unit_ratio,
 )
 from coframe.datasets.reader import Columns, LogError, Values
 from coframe.datasets.steps import Step
@@ -39,8 +39,6 @@ from coframe.model.stem import Stem
 _SAMPLED_SEGMENT_COUNT = 64
 _FRAMES_PER_SEGMENT = 64
 _MAX_LISTED_EPISODE_COUNT = 20
-_MIN_EPISODES_PER_OUTLIER = 9  # Logs in degrees can have a majority of idle episodes, which pass for radians.
-_UNIT_MARGIN = 4  # Reduces the accepted ratio to the pool's magnitudes from 12 to 3.
 
 
 class MismatchError(LogError):
@@ -50,7 +48,7 @@ class MismatchError(LogError):
 class MatchedLogs(NamedTuple):
     logs: Logs  # With the pool's columns in the pool's order, and with the options that select them.
     step: Step
-    adjustments: list[str]  # What the operator should know about how the logs are read.
+    adjustments: list[str]  # What the operator should know about how the logs are read, and the exclusions.
 
 
 def _find_camera(name: str, candidates: Sequence[str]) -> str | None:
@@ -89,18 +87,6 @@ def _list_range_mismatches(logs: Logs, inputs: InputSpecification, actions: Valu
     return list(filter(None, mismatches))
 
 
-def _has_pool_unit(logs: Logs, inputs: InputSpecification) -> bool:
-    """Whether the values match with a margin, which the slower episodes of logs in a larger unit do not leave."""
-    with suppress(LogError):
-        actions, states = _sample_vectors(logs)
-        if not actions.any():  # Zeros have no unit.
-            return False
-        vectors = (actions, inputs.actions), (states, inputs.states)
-        ratios = (find_unit_ratio(_UNIT_MARGIN * values, columns) for values, columns in vectors if columns)
-        return all((ratio or 0) < 1 for ratio in ratios) and not _list_range_mismatches(logs, inputs, actions, states)
-    return False
-
-
 def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
     """Return the median factor of the action or of the state, whichever is less, over the pool's nonzero columns."""
     medians = []
@@ -114,15 +100,10 @@ def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
     return min(medians, default=1.0)
 
 
-def _replaces_known_camera(indexed: Logs, logs: Logs, known_ids: EpisodeKeys) -> bool:
-    """Whether `indexed` has only new episodes, which lack the only camera of `logs`, and the site has used that."""
-    return (
-        logs.options.camera is None
-        and not has_several_cameras(logs.alternative_cameras)
-        and logs.selected_cameras[0] not in indexed.alternative_cameras
-        and bool(np.isin(logs.episodes.ids, known_ids).any())
-        and not np.isin(indexed.episodes.ids, known_ids).any()
-    )
+def _has_declared_unit(logs: Logs, kind: VectorKind) -> bool:
+    """Whether the scale of `kind` has a factor, which may be 1, for each column."""
+    patterns, names = getattr(logs.options, f"{kind}_scale"), getattr(logs, f"{kind}s").names
+    return all(any(is_match(name, pattern) for pattern in patterns) for name in names)
 
 
 class _Matcher:
@@ -130,49 +111,28 @@ class _Matcher:
         self.logs, self._stem = logs, stem
         self.mismatches: list[str] = []
         self.adjustments: list[str] = []
-        self._prefer_commands, self._known_ids = True, NO_KEYS
-        self._pool_names: PoolNames | None = None
+        self.exclusions: list[str] = []
+        self._index_arguments: dict[str, Any] = {"selection": logs.required_selection, "index_cache": logs.index_cache}
+        self._has_camera = bool(logs.options.camera or logs.required_selection.cameras)
 
-    def select_pool_keys(self, inputs: InputSpecification, known_ids: EpisodeKeys) -> None:
+    def _index_again(self, options: LogOptions | None = None, **arguments: Any) -> Logs:
+        options = options or self.logs.options
+        return open_logs(self.logs.path, options, allow_any_camera=True, **self._index_arguments, **arguments)
+
+    def select_pool_keys(self, inputs: InputSpecification) -> None:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
         logs, options = self.logs, self.logs.options
-        candidates = logs.selected_cameras if options.camera else logs.cameras
+        candidates = logs.selected_cameras if self._has_camera else logs.cameras
         cameras = tuple(filter(None, (_find_camera(name, candidates) for name in inputs.cameras)))
         is_matched = len(set(cameras)) == len(inputs.cameras)
-        if is_matched and (cameras != logs.selected_cameras or (options.camera is None and logs.has_camera_choice)):
+        if is_matched and (cameras != logs.selected_cameras or len(candidates) > len(cameras)):
             options = msgspec.structs.replace(options, camera=cameras)
         if inputs.state_keys and not options.state:
             options = msgspec.structs.replace(options, state=inputs.state_keys)
-        if options == logs.options:
-            return
         try:
-            indexed = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
-            if not _replaces_known_camera(indexed, logs, known_ids):
-                self.logs = indexed
-            elif options.state != logs.options.state:
-                options = msgspec.structs.replace(options, camera=None)
-                self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
+            self.logs = logs if options == logs.options else self._index_again(options)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
-        if self.logs is not logs:
-            self.keep_known_inputs(known_ids)
-
-    def keep_known_inputs(self, known_ids: EpisodeKeys) -> None:
-        """New recordings do not replace a camera or an action key that the options do not name."""
-        logs = self.logs
-        if len(known_ids) and (logs.has_action_choice or (logs.options.camera is None and logs.has_camera_choice)):
-            with suppress(LogError):  # The scales match only the columns of the new recordings.
-                indexed = open_logs(
-                    logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, known_ids=known_ids
-                )
-                has_same_action = (
-                    set(indexed.actions.stored_order) <= set(logs.actions.names) <= set(indexed.actions.names)
-                )
-                if self._stem.inputs is None and has_same_action:
-                    # `logs.actions` has the site's stored order.
-                    indexed = replace(indexed, actions=logs.actions._replace(keys=indexed.actions.keys))
-                if not np.isin(indexed.episodes.ids, logs.episodes.ids).all():
-                    self.logs, self._known_ids = indexed, known_ids
 
     def select_pool_action(self, inputs: InputSpecification) -> None:
         """Use the joint states of most recordings if they have the pool's columns, which the others' commands lack."""
@@ -183,16 +143,9 @@ class _Matcher:
             and None in find_counterparts(names, logs.actions.names)
         ):
             with suppress(LogError):  # `match_columns` reports the mismatch.
-                indexed = open_logs(
-                    logs.path,
-                    logs.options,
-                    allow_any_camera=True,
-                    index_cache=logs.index_cache,
-                    prefer_commands=False,
-                    known_ids=self._known_ids,
-                )
+                indexed = self._index_again(prefer_commands=False)
                 if None not in find_counterparts(names, indexed.actions.names):
-                    self.logs, self._prefer_commands = indexed, False
+                    self.logs, self._index_arguments["prefer_commands"] = indexed, False
 
     def select_pool_columns(self, inputs: InputSpecification) -> None:
         """Use the recordings that have the pool's columns, if most episodes lack them."""
@@ -204,16 +157,8 @@ class _Matcher:
         names = tuple(column.name for column in inputs.actions), tuple(column.name for column in inputs.states)
         if logs.has_column_choice and not has_pool_columns(logs):
             with suppress(LogError):  # `match_columns` reports the mismatch.
-                indexed = open_logs(
-                    logs.path,
-                    logs.options,
-                    allow_any_camera=True,
-                    index_cache=logs.index_cache,
-                    pool_names=names,
-                    known_ids=self._known_ids,
-                )
-                if has_pool_columns(indexed):
-                    self.logs, self._pool_names = indexed, names
+                if has_pool_columns(indexed := self._index_again(pool_names=names)):
+                    self.logs, self._index_arguments["pool_names"] = indexed, names
                     self.adjustments.append(
                         "the most common recordings lack columns of the pool, and are left out; if only the names "
                         "differ, set `rename`, `action_names` or `state_names`"
@@ -227,8 +172,13 @@ class _Matcher:
                 f"the camera count is {len(logs.selected_cameras)}, but the pool's is {stem.camera_count}{expected}. "
                 f"Set `camera`, in the pool's order, from: {format_names(logs.cameras)}"
             )
-        elif logs.options.camera is None:
+        elif logs.options.camera is None and not self._has_camera:
             choose_default_camera(logs.path, logs.alternative_cameras, allow_any_camera=False)
+        for name in split_names(logs.options.static_camera):
+            if not any(is_camera_named(camera, name) for camera in logs.selected_cameras):
+                self.mismatches.append(
+                    f"`static_camera` has {name}, expected one of: {format_names(logs.selected_cameras)}"
+                )
         if logs.options.frame_size not in (None, stem.frame_size):
             self.mismatches.append(f"`frame_size` is {logs.options.frame_size}, but the pool's is {stem.frame_size}")
 
@@ -272,16 +222,7 @@ class _Matcher:
             None in find_counterparts((name,), getattr(logs, f"{kind}s").names) for kind, name in logs.incomplete_names
         )
         if has_optional_columns or (logs.has_column_choice and has_unused_columns):
-            indexed = open_logs(
-                logs.path,
-                logs.options,
-                allow_any_camera=True,
-                index_cache=logs.index_cache,
-                used_columns=used_columns,
-                prefer_commands=self._prefer_commands,
-                pool_names=self._pool_names,
-                known_ids=self._known_ids,
-            )
+            indexed = self._index_again(used_columns=used_columns)
             self.logs = replace(indexed, actions=logs.actions, states=logs.states)
 
     def match_action_width(self) -> None:
@@ -342,34 +283,40 @@ class _Matcher:
             else:
                 self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
 
-    def exclude_other_units(self, inputs: InputSpecification) -> None:
-        """Leave out the episodes whose unit differs from the pool's. If most do, the options are wrong.
+    def exclude_other_units(self, inputs: InputSpecification, used_ids: EpisodeKeys) -> str | None:
+        """Leave out the episodes whose unit differs from the pool's, or else return why the options may be wrong.
 
         Small values are also those of an idle robot, so they count toward a refusal only if a scale can cause them.
+        Large ones make the unit ambiguous unless the options declare it: slow motion in degrees passes for radians.
         """
         logs, problems = self.logs, find_unit_mismatches(self.logs, inputs)
-        if not problems or (len(problems) == logs.episode_count and self.mismatches):
-            return
+        if not problems:
+            return None
         summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
         messages = [problem.message for problem in problems.values()]
         min_ratio = _compute_scale_factor(logs, inputs) / MAX_MAGNITUDE_RATIO
         mismatch_count = sum(problem.ratio > min(min_ratio, 1) for problem in problems.values())
-        large_count = sum(problem.ratio > 1 for problem in problems.values())
-        remaining = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
-        # Idle episodes show no unit, so they must not outnumber those that have the pool's.
-        idle_count = min(len(problems) - large_count, remaining.episode_count)
-        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * large_count <= remaining.episode_count + idle_count
-        if self.mismatches and remaining.episode_count and has_few_outliers and _has_pool_unit(remaining, inputs):
-            self.mismatches.clear()  # `check_ranges` sampled the episodes that are left out too.
-        if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:
-            self.mismatches.append(
+        is_excluded = np.isin(np.arange(logs.episode_count), list(problems))
+        is_used = np.isin(logs.episodes.ids, used_ids) & ~is_excluded  # New recordings do not cost a site these.
+        if is_excluded.all() or (2 * mismatch_count > logs.episode_count and not is_used.any()):
+            return (
                 f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "
                 f"{messages[0]}. If the values are right, set `check_ranges` to false"
             )
-            return
-        self.adjustments.append(f"{summary} or an idle robot, and are left out unless `check_ranges` is false")
-        self.adjustments += messages[:_MAX_LISTED_EPISODE_COUNT]
-        self.logs = remaining
+        large = (item for item in problems.values() if item.ratio > 1 and not _has_declared_unit(logs, item.kind))
+        if first := next(large, None):
+            ambiguity = (
+                f"{summary}, so the unit is ambiguous. {first.message}. If the others have the pool's unit, set "
+                f"{first.kind}_scale = {{ \"*\" = 1 }} under [logs], or pass --{first.kind}-scale '*=1'"
+            )
+            if not is_used.any():
+                return ambiguity
+            self.exclusions.append(f"new episodes are left out, now {(~is_used).sum():,}, because {ambiguity}")
+            is_excluded = ~is_used
+        self.exclusions.append(f"{summary} or an idle robot, and are left out unless check_ranges = false under [logs]")
+        self.exclusions += messages[:_MAX_LISTED_EPISODE_COUNT]
+        self.logs = replace(logs, episodes=logs.episodes[~is_excluded])
+        return None
 
 
 def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
@@ -389,19 +336,18 @@ def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
     return replace(logs, episodes=episodes[~is_unfit]) if is_unfit.any() else logs, messages
 
 
-def match_logs(logs: Logs, stem: Stem, known_ids: EpisodeKeys = NO_KEYS) -> MatchedLogs:
+def match_logs(logs: Logs, stem: Stem, used_ids: EpisodeKeys = NO_KEYS) -> MatchedLogs:
     """Select the pool's cameras and state, reorder columns by name, and choose the step by time.
 
-    `known_ids` has the ids of the episodes that the site has used before.
+    `used_ids` has the ids of the episodes that the site has used. They stay in use if others have an ambiguous unit.
     Raises MismatchError with every mismatch that has no unambiguous correction.
     """
     matcher = _Matcher(logs, stem)
-    matcher.keep_known_inputs(known_ids)
     if (inputs := stem.inputs) is None:
         matcher.match_action_width()
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
-        matcher.select_pool_keys(inputs, known_ids)
+        matcher.select_pool_keys(inputs)
         matcher.select_pool_action(inputs)
         matcher.select_pool_columns(inputs)
         if (cameras := matcher.logs.selected_cameras) != inputs.cameras:
@@ -413,16 +359,22 @@ def match_logs(logs: Logs, stem: Stem, known_ids: EpisodeKeys = NO_KEYS) -> Matc
         matcher.logs = replace(matcher.logs, actions=actions, states=states)
         if not matcher.mismatches:
             matcher.include_narrower_recordings()
+            unit_mismatch = matcher.exclude_other_units(inputs, used_ids) if logs.options.check_ranges else None
             matcher.check_ranges(inputs)
-            if logs.options.check_ranges:
-                matcher.exclude_other_units(inputs)
+            matcher.mismatches += filter(None, [unit_mismatch])
     matcher.check_cameras()
+    matcher.mismatches += matcher.logs.ambiguities[:1]
+    if unmatched := matcher.logs.find_named_episodes(logs.options.held_out)[1]:
+        message = f"`held_out` has {format_names(unmatched)}, expected the name or the path of a usable episode"
+        (matcher.exclusions if len(used_ids) else matcher.mismatches).append(message)
     step = matcher.choose_step()
     if matcher.mismatches:
         lines = "".join(f"\n  - {mismatch}." for mismatch in matcher.mismatches)
         raise MismatchError(
             f"{logs.path} does not match the pool's inputs:{lines}\n"
-            "Each setting is a key of [logs] in site.toml, and an option of `coframe site join`."
+            "Each setting is an option of `coframe site join`, and a key of [logs] in site.toml, which "
+            "`coframe site apply` commits."
         )
     logs, exclusions = exclude_unfit_episodes(matcher.logs, step)
-    return MatchedLogs(logs, step, matcher.adjustments + exclusions)
+    findings = replace(logs.findings, exclusions=matcher.exclusions + exclusions)
+    return MatchedLogs(replace(logs, findings=findings, groups=()), step, matcher.adjustments + findings.exclusions)

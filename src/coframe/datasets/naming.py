@@ -133,7 +133,7 @@ def _translate_camera(name: str, cameras: Sequence[str]) -> str:
     return matches[0] if len(matches) == 1 else name
 
 
-def _is_camera_named(camera: str, name: str) -> bool:
+def is_camera_named(camera: str, name: str) -> bool:
     """Like `_is_named`. A `name` without separators also matches by its words: cam_high names /cam_high/image_raw."""
     words = list_camera_words(name) if set(name).isdisjoint("./") else []
     return _is_named(camera, name) or (bool(words) and words == list_camera_words(camera))
@@ -146,7 +146,7 @@ def rename_camera(camera: str, cameras: Sequence[str], options: LogOptions) -> s
     """
     entries = options.camera_rename.items()
     matches = [new for old, new in entries if _is_named(camera, old)] or [
-        new for old, new in entries if _is_camera_named(camera, old) and not any(_is_named(key, old) for key in cameras)
+        new for old, new in entries if is_camera_named(camera, old) and not any(_is_named(key, old) for key in cameras)
     ]
     return matches[0] if matches else camera
 
@@ -157,7 +157,8 @@ def is_renamed_to(name: str, camera: str, options: LogOptions) -> bool:
 
 
 def format_rename_advice(old: str, new: str) -> str:
-    return f"if that is the same camera, set `camera_rename`, as in --camera-rename '{old}={new}'"
+    setting = f'camera_rename = {{ "{old}" = "{new}" }}'
+    return f"if that is the same camera, set {setting} under [logs], or pass --camera-rename '{old}={new}'"
 
 
 def has_several_cameras(names: Iterable[str]) -> bool:
@@ -182,7 +183,7 @@ def choose_cameras(
     new_names = {camera: name for camera, name in zip(cameras, names, strict=True) if name != camera}
     # Keys with equal words are streams of one camera, such as /top/image_raw and /top/image_raw/compressed.
     if len(set(names)) != len(names) or any(
-        _is_camera_named(other_name, name) and list_camera_words(other_camera) != list_camera_words(camera)
+        is_camera_named(other_name, name) and list_camera_words(other_camera) != list_camera_words(camera)
         for camera, name in new_names.items()
         for other_camera, other_name in zip(cameras, names, strict=True)
     ):

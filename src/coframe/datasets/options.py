@@ -16,7 +16,16 @@ Names = str | tuple[str, ...] | None
 """One name, several names, or several names in one string with commas between them."""
 _FrameSide = Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAME_SIDE)]
 _DurationMs = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
-_NAME_OPTIONS = ("camera", "action", "action_field", "action_names", "state", "state_field", "state_names")
+_NAME_OPTIONS = (
+    "camera",
+    "action",
+    "action_field",
+    "action_names",
+    "state",
+    "state_field",
+    "state_names",
+    "static_camera",
+)
 
 
 def split_names(names: Names) -> tuple[str, ...]:
@@ -47,6 +56,8 @@ class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     check_ranges: bool = True
     frame_size: tuple[_FrameSide, _FrameSide] | None = None  # `pool init`: the stem's height and width.
     assume: tuple[str, ...] = ()  # The accepted assumptions, under which ambiguous recordings are read.
+    static_camera: Names = None  # Sites: cameras whose frames need not vary, and so can be disclosed.
+    held_out: tuple[str | int, ...] = ()  # Sites: episode names, paths below `data`, or glob patterns of either.
 
     def __post_init__(self) -> None:
         force_setattr(self, "assume", tuple(sorted(set(split_names(self.assume)))))

@@ -4,9 +4,10 @@ import atexit
 import math
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, suppress
+from contextlib import AbstractContextManager, closing
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,14 +15,16 @@ import structlog
 
 from coframe.aggregation.validation import HORIZON
 from coframe.concurrency.background import BackgroundGate
-from coframe.datasets.clips import ClipReader, count_windows, join_windows, permute_lazily
+from coframe.datasets.clips import ClipFeatures, ClipReader, count_windows, join_windows, permute_lazily
 from coframe.datasets.disk_cache import READER_VERSION, DiskCache
-from coframe.datasets.episode_keys import compute_version_keys
+from coframe.datasets.episode_keys import NO_KEYS, compute_version_keys
 from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.features import FeatureReader
 from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.datasets.logs import Logs
-from coframe.datasets.matching import MatchedLogs, match_logs
+from coframe.datasets.matching import match_logs
+from coframe.datasets.naming import is_camera_named
+from coframe.datasets.options import split_names
 from coframe.datasets.reader import LogError
 from coframe.datasets.transition_buffer import TransitionBuffer
 from coframe.model.data import Episodes, Transitions, create_generator
@@ -37,28 +40,17 @@ _MAX_READS_PER_TRANSITION = 8  # Bounds one call's work if most transitions are 
 _logger = structlog.get_logger()
 
 
+class ClipSample(NamedTuple):
+    clips: list[ClipFeatures]  # Drawn without replacement.
+    total_clip_count: int  # Without those that were drawn and are unreadable.
+    total_window_count: int
+
+
 def _describe_reading(logs: Logs) -> bytes:
     """Return a value that changes with whatever decides an episode's first camera and its actions as stored."""
     names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
     values = [getattr(logs.options, name) for name in names]
-    return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename])
-
-
-def _match_known_inputs(logs: Logs, stem: Stem, split: HeldOutSplit | None, has_committed: bool) -> MatchedLogs:
-    """Keep the inputs of the episodes in `split`, unless only others have enough transitions for a first round."""
-    has_choice = logs.has_camera_choice or logs.has_action_choice
-    if split is None or not has_choice or not len(known_ids := split.load_known_keys()):
-        return match_logs(logs, stem)
-
-    def is_sufficient(matched: MatchedLogs) -> bool:
-        return split.is_count_sufficient(int(count_windows(matched.logs.episodes, matched.step, 1).sum()))
-
-    known = match_logs(logs, stem, known_ids)
-    if not has_committed and not is_sufficient(known):
-        with suppress(LogError):
-            if is_sufficient(other := match_logs(logs, stem)):
-                return other
-    return known
+    return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename, logs.options.assume])
 
 
 class LogSource:
@@ -77,10 +69,9 @@ class LogSource:
         feature_cache: DiskCache | None = None,
         split: HeldOutSplit | None = None,
         thread_count: int = 1,
-        has_committed: bool = False,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        self.logs, self._step, self.adjustments = _match_known_inputs(logs, stem, split, has_committed)
+        self.logs, self._step, self.adjustments = match_logs(logs, stem, split.load_known_keys() if split else NO_KEYS)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
         self.logs = replace(self.logs, episodes=episodes)
@@ -88,28 +79,39 @@ class LogSource:
         self._split, self._version_keys = split, np.empty(0, np.uint64)
         self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
-            transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-            self._is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
-                episodes, transition_counts, window_counts > 0, _describe_reading(self.logs)
-            )
-            self._is_assigned = ~is_ambiguous
-            self._is_assigned[list(problems)] = False
-            if is_ambiguous.any():
-                first = episodes[int(is_ambiguous.argmax())]
-                self.adjustments.append(
-                    f"{is_ambiguous.sum():,} episodes are neither trained on nor held out, because they have the name "
-                    f"of an episode of one side and the actions of the other; one is {first.name} of {first.path}"
-                )
-            if problems:
-                message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
-                if len(problems) == len(episodes):
-                    raise LogError(f"{self.logs.path} has no readable episode; {message}")
-                self.adjustments.append(f"{message}; they are left out until the next rescan")
+            self._assign_sides(split)
         self._features = self._create_reader(1, is_held_out=False)
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
         self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
         self._thread: threading.Thread | None = None
         self._gate = BackgroundGate()
+
+    def _assign_sides(self, split: HeldOutSplit) -> None:
+        logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
+        transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
+        is_eligible = (window_counts > 0) & (not logs.options.held_out)
+        self._is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
+            episodes, transition_counts, is_eligible, reading_key
+        )
+        if logs.options.held_out:
+            self._is_held_out |= split.add_copies(
+                logs.find_named_episodes(logs.options.held_out)[0], self._version_keys, reading_key
+            )
+        self._is_assigned, exclusions = ~is_ambiguous, []
+        self._is_assigned[list(problems)] = False
+        if is_ambiguous.any():
+            first = episodes[int(is_ambiguous.argmax())]
+            exclusions.append(
+                f"{is_ambiguous.sum():,} episodes are neither trained on nor held out, because they have the name "
+                f"of an episode of one side and the actions of the other; one is {first.name} of {first.path}"
+            )
+        if problems:
+            message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
+            if len(problems) == len(episodes):
+                raise LogError(f"{logs.path} has no readable episode; {message}")
+            exclusions.append(f"{message}; they are left out until the next rescan")
+        logs.findings.exclusions += exclusions
+        self.adjustments += exclusions
 
     @property
     def transition_count(self) -> int:
@@ -177,12 +179,19 @@ class LogSource:
                 self._start_refill(partial(self._load_clips, indices, count, None))
         return transitions
 
+    def find_static_cameras(self) -> list[bool]:
+        """Return for each selected camera whether the option `static_camera` names it."""
+        names = split_names(self.logs.options.static_camera)
+        return [any(is_camera_named(camera, name) for name in names) for camera in self.logs.selected_cameras]
+
     def check_cameras(self, seed: bytes) -> None:
         """Raise `InsufficientVarietyError` if one of several cameras has too few distinct frames in the buffer."""
         with self._buffer_lock:
             thumbnails = self._buffer.get_thumbnails()
         if thumbnails is not None:
-            check_camera_variety(thumbnails, self.logs.selected_cameras, create_generator(seed))
+            indices = [index for index, is_static in enumerate(self.find_static_cameras()) if not is_static]
+            names = [self.logs.selected_cameras[index] for index in indices]
+            check_camera_variety(thumbnails[:, indices], names, create_generator(seed))
 
     def sample_buffered(self, max_count: int, seed: bytes) -> Transitions:
         """Return up to `max_count` distinct transitions, and leave the refills to `sample_transitions`."""
@@ -202,9 +211,20 @@ class LogSource:
         if not self.held_out_episode_count:
             raise LogError(
                 f"{self.logs.path} has no held-out episode; a site holds out new episodes once it has at least "
-                f"{MIN_EPISODE_COUNT} of {HORIZON} steps or more, and a tenth more than min_transition_count"
+                f"{MIN_EPISODE_COUNT} of {HORIZON} steps or more with different actions, and a tenth more than "
+                "min_transition_count; to name them, set `held_out` under [logs]"
             )
         return self._sample_windows(self._create_reader(transition_count, is_held_out=True), count, seed)
+
+    def sample_clips(self, max_window_count: int, seed: bytes) -> ClipSample:
+        """Return random clips with windows of `HORIZON` steps: of the held-out episodes, or else of all."""
+        features = self._create_reader(HORIZON, is_held_out=self.held_out_episode_count > 0)
+        reader = features.reader
+        clips = dict(reader.sample_windows(features.read_features, max_window_count, create_generator(seed)))
+        if not clips:
+            raise reader.create_empty_error()
+        readable_count = reader.clip_count - len(reader.failures)
+        return ClipSample([clips[index] for index in sorted(clips)], readable_count, reader.window_count)
 
     def suspend_refill(self) -> AbstractContextManager[None]:
         """Hold the background work at its next frame, so that it does not compete with training or an audit."""
@@ -228,7 +248,8 @@ class LogSource:
         """A recorder can append to a file, but after a renumbering or an edit the index describes other episodes."""
         if self._split is None or compute_version_keys(episode)[0] in self._version_keys:
             return
-        if not self._split.has_known_content(episode, is_held_out):
+        # The stored sides do not tell a named episode from a training one, so only a rescan can assign a changed file.
+        if self.logs.options.held_out or not self._split.has_known_content(episode, is_held_out):
             self.has_changed_episodes = True
             raise LogError(f"{episode[0].path}: episode {episode[0].name} has changed since the logs were indexed")
 

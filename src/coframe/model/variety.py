@@ -70,10 +70,13 @@ def measure_variety(transitions: Transitions, public_episodes: Episodes) -> Vari
     )
 
 
-def check_variety(transitions: Transitions, public_episodes: Episodes, stem: Stem | None = None) -> None:
+def check_variety(
+    transitions: Transitions, public_episodes: Episodes, stem: Stem | None = None, is_static: bool = False
+) -> None:
     """Raise `InsufficientVarietyError` if a site must not submit a delta that it trained on `transitions`.
 
     If `stem` has a state, its features are counted apart from the image's, so that neither stands in for the other.
+    With `is_static`, the operator accepts that the frames are disclosed.
     """
     state_counts = []
     if stem is not None and stem.state is not None:
@@ -84,7 +87,7 @@ def check_variety(transitions: Transitions, public_episodes: Episodes, stem: Ste
         public_episodes = replace(public_episodes, frame_features=public_episodes.frame_features[..., is_image])
     variety = measure_variety(transitions, public_episodes)
     for name, count, minimum in (
-        ("frames", variety.frame_count, MIN_DISTINCT_FRAME_COUNT),
+        ("frames", variety.frame_count, 0 if is_static else MIN_DISTINCT_FRAME_COUNT),
         ("actions", variety.action_count, MIN_DISTINCT_ACTION_COUNT),
         *state_counts,
     ):
@@ -92,6 +95,7 @@ def check_variety(transitions: Transitions, public_episodes: Episodes, stem: Ste
             raise InsufficientVarietyError(
                 f"the logs have too little variety: their effective number of distinct {name} is {int(count)}, "
                 f"expected at least {minimum}; a delta and its audit would disclose these {name}"
+                + ("; to accept that, name each camera in static_camera under [logs]" if name == "frames" else "")
             )
 
 
@@ -120,5 +124,6 @@ def check_camera_variety(
             raise InsufficientVarietyError(
                 f"the logs have too little variety: the effective number of distinct frames of camera {name!r} is "
                 f"{int(count)}, expected at least {MIN_DISTINCT_FRAME_COUNT}; a delta and its audit would disclose "
-                "these frames"
+                f'these frames; if the camera is static and they may be disclosed, set static_camera = "{name}" under '
+                "[logs] and run `coframe site apply`"
             )

@@ -48,7 +48,7 @@ _ADVICE = {
     ),
     Reason.UPLOAD_LIMIT: "The upload restarted too often. Check the network path and the proxy's limits.",
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
-    DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you raise any limit in site.toml.",
+    DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you edit a limit in site.toml and apply it.",
     Reason.ROUND_TIMEOUT: (
         "The pool delayed the audit until the round's time ran out. No action is needed, unless this recurs: then "
         "tell the administrator, because a long series suspends the site."

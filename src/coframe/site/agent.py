@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -31,19 +30,19 @@ from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_ad
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
-from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, check_submission, load_confirmed_quorum
+from coframe.site.declaration import SettingsMonitor, commit_start_settings, pin_disclosure_policy
+from coframe.site.disclosure_policy import check_submission
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
 from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
-from coframe.site.input_layout import has_matched_logs
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
+from coframe.site.manifest import read_manifest
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
-from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.settings_copy import save_settings_copy
+from coframe.site.settings import SiteSettings
 from coframe.site.site_export import describe_revision
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
@@ -130,12 +129,23 @@ def _is_fatal(error: Exception) -> bool:
 
 
 class SiteAgent:
-    """Killing the process at any instant is a valid way to stop it. ``round_count`` of None never returns."""
+    """Killing the process at any instant is a valid way to stop it.
 
-    def __init__(self, directory: Path, settings: SiteSettings, round_count: int | None = None) -> None:
+    ``run`` returns after ``round_count`` rounds, or before a round if ``monitor`` reports other inputs or limits.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        settings: SiteSettings,
+        round_count: int | None = None,
+        monitor: SettingsMonitor | None = None,
+    ) -> None:
         self._directory = directory
         self._settings = settings
-        self._remaining_round_count = round_count
+        self.remaining_round_count = round_count
+        self._monitor = monitor or SettingsMonitor(directory)
+        self._needs_restart = False
         self._exported_revision: Revision | None = None
         self._scored_revision: Revision | None = None
         self._needs_tuning = settings.tuned_export_path is not None  # The file may be of other settings or logs.
@@ -149,7 +159,7 @@ class SiteAgent:
     async def run(self) -> None:
         load_credentials(self._directory)
         # A new site reports bad settings at once. In any other, a pending audit or a restored pool must not wait.
-        is_new = read_state(self._directory).record is None and not has_matched_logs(self._directory)
+        is_new = read_state(self._directory).record is None and not read_manifest(self._directory).match_hash
         try:
             check_export_paths(self._settings)
         except (CoframeError, OSError) as error:
@@ -160,14 +170,15 @@ class SiteAgent:
             if is_new:
                 with suppress(OSError):  # Such as a full disk. The session reports it and retries.
                     await asyncio.to_thread(contributor.logs.load_index)
-            while self._remaining_round_count != 0:
+            while self.remaining_round_count != 0 and not self._needs_restart:
                 try:
                     await self._run_session(load_credentials(self._directory), contributor)
                 except PermissionError:  # The directory is another user's.
                     raise
                 except OSError as error:
                     await self._wait_after_error(error)
-            await self._revision_jobs.wait_for_jobs()
+            if not self._needs_restart:
+                await self._revision_jobs.wait_for_jobs()
         finally:
             self._revision_jobs.cancel_jobs()
             contributor.close()
@@ -248,19 +259,22 @@ class SiteAgent:
         save_notice(self._directory, NoticeKind.KEY, None)
         await save_certificate(site.pool, self._directory)
         policy = self._settings.disclosure
-        if not load_confirmed_quorum(self._directory):
+        if not read_manifest(self._directory).pins.confirmed_quorum:
             policy = pin_disclosure_policy(self._directory, policy, await site.options.cache.get_next_terms(site.pool))
-        elif not (path := self._directory / PINNED_LIMITS_FILE_NAME).exists():
-            logger.warning("a file is missing, so the limits that site.toml omits have their defaults", path=str(path))
         self._settings = msgspec.structs.replace(self._settings, disclosure=policy)
         site.options = replace(site.options, disclosure_limits=policy)
-        network, thread_count = self._settings.network, self._settings.thread_count
-        await asyncio.to_thread(save_settings_copy, self._directory, policy, network, thread_count)
+        with suppress(OSError):  # A full disk must not cost a pending audit.
+            await asyncio.to_thread(commit_start_settings, self._directory, self._settings)
         return True
 
     async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:
         logs = contributor.logs
-        site.before_training = partial(wait_for_transitions, site, logs)
+
+        async def prepare_training(current: Round) -> None:
+            self._monitor.check_inputs()
+            await wait_for_transitions(site, logs, current)
+
+        site.before_training = prepare_training
         with self._record_failure(NoticeKind.EXPORT, "an export cannot be written"):
             check_export_paths(self._settings)
         with suppress(OSError):
@@ -276,34 +290,37 @@ class SiteAgent:
         finally:
             opening.cancel()
             await asyncio.gather(opening, return_exceptions=True)
-        while True:
+        while not self._needs_restart:
             await self._process_revision(site, contributor)
-            if self._remaining_round_count == 0:
+            if self.remaining_round_count == 0:
                 return
             with self._record_failure(NoticeKind.LOGS, "the logs are unusable", clears_notice=False):
                 await asyncio.to_thread(logs.rescan_if_due)
             await self._run_round(site)
 
     async def _open_logs(self, site: SiteClient, logs: SiteLogs) -> None:
-        """Logs that have never matched the pool with these settings end the process, as a configuration error."""
+        """Logs that have never matched the pool end the process, as a configuration error."""
         config, _ = await site.options.cache.get_current_config(site.pool)
         stem = (await site.options.cache.get_assets(site.pool, config.assets)).stem
         try:
             await asyncio.to_thread(logs.prepare_sample, stem, config)
         except (LogError, EncoderError) as error:
             self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
-            if logs.load_stored_layout(stem) is None:
+            if not read_manifest(self._directory).match_hash:
                 raise
             return
         except (IntegrityError, OSError) as error:  # Such as a damaged list of the held-out episodes, or a full disk.
             self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
             return
-        with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
-            await asyncio.to_thread(logs.resolve_layout, stem)
+        save_notice(self._directory, NoticeKind.LOGS, None)
 
     async def _run_round(self, site: SiteClient) -> None:
         try:
-            self._record_entry(await site.run_round())
+            current = None if site.store.state.pending else await site.wait_for_round()
+            if current is not None and self._monitor.has_changed():
+                self._needs_restart = True
+                return
+            self._record_entry(await site.run_round(current))
             self._error_delay_s = MIN_ERROR_DELAY_S
         except (CoframeError, OSError) as error:
             if _is_fatal(error):
@@ -341,8 +358,8 @@ class SiteAgent:
         if entry.receipt is not None or code in (DISCLOSURE_LIMIT_CODE, INSUFFICIENT_VARIETY_CODE):
             self._is_declining = code in (DISCLOSURE_LIMIT_CODE, INSUFFICIENT_VARIETY_CODE)
         is_nonparticipant = entry.receipt is None and code in (Reason.LATE, Reason.NOT_ON_ROSTER)
-        if self._remaining_round_count is not None and not is_nonparticipant:
-            self._remaining_round_count -= 1
+        if self.remaining_round_count is not None and not is_nonparticipant:
+            self.remaining_round_count -= 1
 
     async def _process_revision(self, site: SiteClient, contributor: LogContributor) -> None:
         """Export the head and start its background jobs, unless that is done. Each goes on if the other fails."""

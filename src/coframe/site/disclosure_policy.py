@@ -1,8 +1,7 @@
 """The rounds that a site declines because of who would learn what from its delta."""
 
 from collections.abc import Sequence
-from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import numpy as np
 
@@ -12,16 +11,14 @@ from coframe.formats import get_round_format
 from coframe.model.optimizer import get_step_sizes
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.encoding import Count, Message
 from coframe.protocol.gate_config import Q24_ONE
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.clock import get_unix_time_ms
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
-PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
-CONFIRMED_QUORUM_FILE_NAME = ".coframe-quorum.json"
 DAY_MS = 86_400_000
+_APPLY_ADVICE = "and run `coframe site apply`"
 # A late correction gives all sites the same limit. Without a margin, one suspension would make them all decline.
 _CORRECTION_MARGIN = 2
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
@@ -30,6 +27,8 @@ DEFAULT_MIN_TRANSITION_COUNT = 128_000
 _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 # The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
 _MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH = 4, 3072, 1024
+
+Limit = TypeVar("Limit", bound=int)
 
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
@@ -63,45 +62,32 @@ class PinnedLimits(Message, frozen=True):
     version: Literal[2] = 2
 
 
-class ConfirmedQuorum(Message, frozen=True):
-    """A ``min_quorum`` that comes from the quorum of a round. Up to release 0.3.0, ``PinnedLimits`` has a lower one."""
-
-    min_quorum: Count
-    version: Literal[1] = 1
+class LimitPins(Message, frozen=True):
+    limits: PinnedLimits | None = None  # None before the site's first contact with the pool.
+    confirmed_quorum: Count = 0  # A ``min_quorum`` from the quorum of a round, or 0 before the site knows one.
 
 
 # With a quorum of 2, the other site subtracts its own delta. A new pool's default quorum is at least 3.
 LIMIT_FLOORS = {"min_local_steps": PinnedLimits().min_local_steps, "min_quorum": 3}
 
 
-def load_pinned_limits(directory: Path) -> PinnedLimits:
-    path = directory / PINNED_LIMITS_FILE_NAME
-    return read_message_file(path, PinnedLimits) if path.exists() else PinnedLimits()
-
-
-def load_confirmed_quorum(directory: Path) -> int:
-    """Return 0 if ``directory`` has none."""
-    path = directory / CONFIRMED_QUORUM_FILE_NAME
-    return read_message_file(path, ConfirmedQuorum).min_quorum if path.exists() else 0
-
-
-def pin_limits(directory: Path, terms: RoundTerms) -> PinnedLimits:
-    """Lower the default limits to ``terms``, unless ``directory`` already has pinned limits.
+def pin_limits(pins: LimitPins, terms: RoundTerms) -> LimitPins:
+    """Lower the default limits to ``terms``, unless they are pinned.
 
     A ``min_quorum`` that was pinned without a round's quorum is corrected once, and only upward.
     """
-    path, limits, quorum = directory / PINNED_LIMITS_FILE_NAME, load_pinned_limits(directory), terms.quorum
-    if path.exists():
-        quorum = max(limits.min_quorum, terms.config.rounds.quorum, quorum - _CORRECTION_MARGIN)
+    limits, defaults, quorum = pins.limits, PinnedLimits(), terms.quorum
+    if limits is None:
+        local_steps = terms.config.recipe.local_steps
+        limits = PinnedLimits(min(defaults.min_local_steps, local_steps), min(defaults.min_quorum, quorum))
     else:
-        limits = PinnedLimits(
-            min(limits.min_local_steps, terms.config.recipe.local_steps), min(limits.min_quorum, quorum)
-        )
-        write_file_atomically(path, encode_message(limits), PRIVATE_FILE_MODE)
-    if terms.is_current and not (confirmed_path := directory / CONFIRMED_QUORUM_FILE_NAME).exists():
-        confirmed = ConfirmedQuorum(min(PinnedLimits().min_quorum, quorum))
-        write_file_atomically(confirmed_path, encode_message(confirmed), PRIVATE_FILE_MODE)
-    return limits
+        quorum = max(limits.min_quorum, terms.config.rounds.quorum, quorum - _CORRECTION_MARGIN)
+    return LimitPins(limits, pins.confirmed_quorum or (min(defaults.min_quorum, quorum) if terms.is_current else 0))
+
+
+def select_stricter_limit(key: str, first: Limit, second: Limit) -> Limit:
+    """A key that starts with ``min_`` is a lower bound. Each other one is an upper bound or a permission."""
+    return max(first, second) if key.startswith("min_") else min(first, second)
 
 
 def get_required_transition_count(policy: DisclosurePolicy, example_count: int) -> int:
@@ -119,7 +105,8 @@ def check_transition_count(transition_count: int, example_count: int, policy: Di
             f"the logs are too small: they supply {transition_count:,} distinct transitions, expected at least "
             f"{required_count:,}, because a delta of smaller logs discloses more about their frames; add recordings, "
             f"or lower min_transition_count under [disclosure] in site.toml; below {DEFAULT_EXAMPLE_COUNT:,} the site "
-            "is a trial, whose frames can be approximated, and min_transition_count = 0 allows any size"
+            "is a trial, whose frames can be approximated, and min_transition_count = 0 allows any size; after "
+            "an edit, run `coframe site apply`"
         )
 
 
@@ -147,7 +134,7 @@ def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy
         raise DisclosureError(
             f"the pool's step_size is {recipe.step_size / Q24_ONE:.4g}, or {recipe.step_size} in Q24, but "
             f"max_step_size is {policy.max_step_size}, because larger steps memorize the last batches; to accept that, "
-            f"set max_step_size = {recipe.step_size} under [disclosure] in site.toml"
+            f"set max_step_size = {recipe.step_size} under [disclosure] in site.toml, {_APPLY_ADVICE}"
         )
     if model.get_architecture().activation == "relu" and not policy.allow_relu:
         raise DisclosureError(
@@ -167,12 +154,13 @@ def _check_network(model: ModelConfig) -> None:
         if value > limit:
             raise DisclosureError(
                 f"the pool's {name} is {value}, expected at most {limit}, because a larger network can memorize "
-                "frames; to accept it, set allow_any_network = true under [disclosure] in site.toml"
+                f"frames; to accept it, set allow_any_network = true under [disclosure] in site.toml, {_APPLY_ADVICE}"
             )
 
 
 def _describe_consent(key: str, value: int) -> str:
-    return f"to accept that, set {key} = {value} under [disclosure] in site.toml, and version = 3 at its top"
+    location = "under [disclosure] in site.toml, and version = 3 at its top"
+    return f"to accept that, set {key} = {value} {location}, {_APPLY_ADVICE}"
 
 
 def check_quorum(quorum: int, policy: DisclosurePolicy) -> None:

@@ -1,15 +1,17 @@
-"""What a site stores of its evaluations. It can all be computed again, so an unreadable file counts as absent."""
+"""What a site stores of its evaluations and scans. It can be computed again, so a corrupt file counts as absent."""
 
+from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal, TypeVar
 
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, Message, encode_message
+from coframe.protocol.encoding import Count, Digest, Message, decode_message
 from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
 from coframe.protocol.errors import IntegrityError
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+from coframe.storage.record_file import read_record, write_record
 
 
 class ScoreHistory(Message, frozen=True):
@@ -35,15 +37,30 @@ class StoredRotation(Message, frozen=True):
     episode_keys: tuple[str, ...] | UnsetType = UNSET  # The version keys of some training episodes, in hexadecimal.
 
 
-FILE_NAMES = {ScoreHistory: ".coframe-scores.json", StoredRotation: ".coframe-action-rotation.json"}
-Record = TypeVar("Record", ScoreHistory, StoredRotation)
+class LeftOutReport(Message, frozen=True):
+    lines: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
+
+
+FILE_NAMES = {
+    ScoreHistory: ".coframe-scores.json",
+    StoredRotation: ".coframe-action-rotation.json",
+    LeftOutReport: ".coframe-left-out.json",
+}
+Record = TypeVar("Record", ScoreHistory, StoredRotation, LeftOutReport)
 
 
 def load_record(directory: Path, record_type: type[Record]) -> Record | None:
     with suppress(FileNotFoundError, IntegrityError):
-        return read_message_file(directory / FILE_NAMES[record_type], record_type)
+        decode_legacy = partial(decode_message, message_type=record_type)
+        return read_record(directory / FILE_NAMES[record_type], record_type, decode_legacy=decode_legacy)
     return None
 
 
-def save_record(directory: Path, record: ScoreHistory | StoredRotation) -> None:
-    write_file_atomically(directory / FILE_NAMES[type(record)], encode_message(record), PRIVATE_FILE_MODE)
+def save_record(directory: Path, record: ScoreHistory | StoredRotation | LeftOutReport) -> None:
+    write_record(directory / FILE_NAMES[type(record)], record)
+
+
+def save_left_out(directory: Path, lines: Iterable[str]) -> None:
+    """A failure is ignored, because each line is also printed or logged. A file name need not be UTF-8."""
+    with suppress(OSError):
+        save_record(directory, LeftOutReport(tuple(line.encode(errors="replace").decode() for line in lines)))

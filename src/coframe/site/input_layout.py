@@ -1,26 +1,18 @@
 """How a site's logged values map to the pool's inputs. An export folds this in, so that it takes the logged values."""
 
-import os
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from dataclasses import replace
-from pathlib import Path
-from typing import Literal
 
 import msgspec
 import numpy as np
 
-from coframe.datasets import LogOptions, Logs, LogSource
+from coframe.datasets import LogOptions, LogSource
 from coframe.datasets.logs import get_column_factor
 from coframe.datasets.naming import find_counterparts
 from coframe.datasets.reader import Columns
 from coframe.model.inputs import InputColumn
 from coframe.model.stem import StateMap, Stem
-from coframe.protocol.encoding import Digest, Message, PositiveCount, encode_message, hash_bytes
-from coframe.protocol.errors import IntegrityError
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
-
-INPUT_LAYOUT_FILE_NAME = ".coframe-inputs.json"
+from coframe.protocol.encoding import Message, PositiveCount, hash_bytes
 
 
 class VectorLayout(Message, frozen=True):
@@ -45,29 +37,9 @@ class InputLayout(Message, frozen=True):
         return cls(logs.selected_cameras, actions, states, source.frame_stride)
 
 
-class _StoredLayout(Message, frozen=True):
-    layout: InputLayout
-    data_hash: Digest  # Of the logs' path.
-    # Of the options and the pool's inputs that the daemon matched the layout with. None if a command stored the order.
-    match_hash: Digest | None
-    naming_hashes: tuple[Digest, Digest]  # Of the options that name and order the action and the state columns.
+def hash_naming(options: LogOptions, layout: InputLayout) -> tuple[str, str]:
+    """Hash the options that name and order the action columns, and those of the state columns."""
 
-
-class _LayoutFile(Message, frozen=True):
-    content: _StoredLayout
-    checksum: Digest
-    version: Literal[1] = 1
-
-
-def _hash_path(path: Path) -> str:
-    return hash_bytes(os.fsencode(os.path.abspath(path)))
-
-
-def _hash_match(options: LogOptions, stem: Stem) -> str:
-    return hash_bytes(msgspec.json.encode((options, stem.inputs, stem.action_width, stem.frame_stride)))
-
-
-def _hash_naming(options: LogOptions, layout: InputLayout) -> tuple[str, str]:
     def hash_vector(vector: VectorLayout, *values: object) -> str:
         renamed = sorted(pair for pair in options.rename.items() if not set(pair).isdisjoint(vector.logged_names))
         return hash_bytes(msgspec.json.encode((values, renamed)))
@@ -76,41 +48,6 @@ def _hash_naming(options: LogOptions, layout: InputLayout) -> tuple[str, str]:
         hash_vector(layout.actions, options.action, options.action_field, options.action_names),
         hash_vector(layout.states, options.state, options.state_field, options.state_names),
     )
-
-
-def _read_stored_layout(directory: Path) -> _StoredLayout | None:
-    path = directory / INPUT_LAYOUT_FILE_NAME
-    if not path.exists():
-        return None
-    with suppress(IntegrityError):
-        file = read_message_file(path, _LayoutFile)
-        if file.checksum == hash_bytes(encode_message(file.content)):
-            return file.content
-    raise IntegrityError(
-        f"{path} is damaged, and it fixes the exports' column order; restore it from a backup, or delete it to use the "
-        "logs' present order"
-    )
-
-
-def check_layout_file(directory: Path) -> None:
-    """Raise ``IntegrityError`` if the stored column order is damaged."""
-    _read_stored_layout(directory)
-
-
-def has_matched_logs(directory: Path) -> bool:
-    """Return whether a daemon has ever matched logs to the pool. A damaged or unreadable file counts."""
-    with suppress(IntegrityError, OSError):
-        return (stored := _read_stored_layout(directory)) is not None and stored.match_hash is not None
-    return True
-
-
-def load_input_layout(directory: Path, data: Path | None, options: LogOptions, stem: Stem) -> InputLayout | None:
-    """Return None unless the daemon has matched ``data`` (None: any logs) to ``stem`` with the same ``options``."""
-    with suppress(IntegrityError):
-        stored = _read_stored_layout(directory)
-        if stored is not None and stored.match_hash == _hash_match(options, stem):
-            return stored.layout if data is None or stored.data_hash == _hash_path(data) else None
-    return None
 
 
 def _keep_vector_order(old: VectorLayout, new: VectorLayout, factors: Mapping[str, float]) -> VectorLayout:
@@ -130,42 +67,18 @@ def _keep_vector_order(old: VectorLayout, new: VectorLayout, factors: Mapping[st
     return VectorLayout(logged_names, used_names)
 
 
-def keep_column_order(directory: Path, options: LogOptions, layout: InputLayout) -> InputLayout:
-    """Return ``layout`` with the stored columns, so that no rescan, move or unrelated option permutes an export.
-
-    Raises ``IntegrityError`` if the file is damaged.
-    """
-    if (stored := _read_stored_layout(directory)) is None:
-        return layout
-    vectors = (stored.layout.actions, stored.layout.states), (layout.actions, layout.states)
-    hashes = stored.naming_hashes, _hash_naming(options, stored.layout)
+def keep_column_order(
+    stored: InputLayout, stored_hashes: tuple[str, str], options: LogOptions, layout: InputLayout
+) -> InputLayout:
+    """Return ``layout`` with the columns of ``stored``, so that no rescan or unrelated option permutes an export."""
+    vectors = (stored.actions, stored.states), (layout.actions, layout.states)
+    hashes = stored_hashes, hash_naming(options, stored)
     scales = options.action_scale, options.state_scale
     actions, states = (
         _keep_vector_order(old, new, factors) if old_hash == new_hash else new
         for old, new, old_hash, new_hash, factors in zip(*vectors, *hashes, scales, strict=True)
     )
     return InputLayout(layout.cameras, actions, states, layout.frame_stride)
-
-
-def keep_action_positions(directory: Path, logs: Logs, stem: Stem) -> Logs:
-    """Return ``logs`` with the stored order of the action columns, if the pool reads them by position."""
-    with suppress(IntegrityError):
-        if stem.inputs is None and (stored := _read_stored_layout(directory)) is not None:
-            actions, stored_names = logs.actions, stored.layout.actions.used_names
-            names = tuple(dict.fromkeys(filter(None, find_counterparts(stored_names, actions.names))))
-            has_same_naming = stored.naming_hashes[0] == _hash_naming(logs.options, stored.layout)[0]
-            has_same_columns = set(names) in (set(actions.names), set(actions.stored_order))
-            if has_same_naming and has_same_columns and len(names) == len(stored_names):
-                return replace(logs, actions=actions._replace(names=names, stored_order=actions.stored_order and names))
-    return logs
-
-
-def save_input_layout(directory: Path, data: Path, options: LogOptions, stem: Stem | None, layout: InputLayout) -> None:
-    """With a ``stem`` of None, only the column order applies: ``load_input_layout`` does not return ``layout``."""
-    match_hash = None if stem is None else _hash_match(options, stem)
-    stored = _StoredLayout(layout, _hash_path(data), match_hash, _hash_naming(options, layout))
-    file = _LayoutFile(stored, hash_bytes(encode_message(stored)))
-    write_file_atomically(directory / INPUT_LAYOUT_FILE_NAME, encode_message(file), PRIVATE_FILE_MODE)
 
 
 def _adapt_vector_map(vector_map: StateMap, layout: VectorLayout, factors: Mapping[str, float]) -> StateMap:

@@ -29,6 +29,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.contributor import TrainingJob
+from coframe.site.declaration import pin_disclosure_policy
 from coframe.site.disclosure_policy import (
     DisclosurePolicy,
     check_submission,
@@ -37,8 +38,9 @@ from coframe.site.disclosure_policy import (
 )
 from coframe.site.log_contributor import LogContributor
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
-from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
+from coframe.site.settings import SiteSettings
+from coframe.site.site_inputs import CACHE_DIRECTORY_NAME
+from coframe.site.site_logs import SiteLogs
 from coframe.site.state import read_state
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 

@@ -11,23 +11,24 @@ import numpy as np
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogSource
 from coframe.datasets.held_out import HeldOutSplit
-from coframe.model.data import Episodes
+from coframe.datasets.source import ClipSample
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.gate_config import MIN_ACTION_GAP
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
-from coframe.site.action_rotation import map_episodes
+from coframe.site.clip_scores import measure_clips
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
-from coframe.site.input_layout import keep_action_positions
+from coframe.site.manifest import read_manifest
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs, open_site_logs
-from coframe.site.site_model import EVALUATION_SEED, EVALUATION_WINDOW_COUNT, SiteModel, load_action_map
+from coframe.site.site_inputs import HELD_OUT_FILE_NAME, keep_action_positions, open_other_logs
+from coframe.site.site_logs import SiteLogs
+from coframe.site.site_model import EVALUATION_SEED, SiteModel, load_action_map
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 logger = structlog.get_logger()
@@ -44,6 +45,11 @@ class RevisionScore:
     measure: str  # "feature", or "latent" for a model without a decoder.
     rotated_ratio: float | None  # The 1-step ratio with the site's action rotation, if it uses one.
     is_held_out: bool  # Whether the sample comes from the site's held-out episodes.
+    window_count: int  # The scored windows of 5 steps.
+    total_window_count: int  # Those of the episodes, if no frame is lost or unreadable.
+    is_sample: bool
+    one_step_standard_error: float | None  # 0 unless ``is_sample``. None for a sample of one clip.
+    five_step_standard_error: float | None
 
 
 @dataclass(frozen=True)
@@ -67,27 +73,32 @@ async def find_round_config(pool: PoolClient) -> PoolConfig | None:
 
 
 async def evaluate_revisions(
-    pool: PoolClient, directory: Path, settings: SiteSettings, numbers: Sequence[int], uses_held_out: bool = True
+    pool: PoolClient,
+    directory: Path,
+    settings: SiteSettings,
+    numbers: Sequence[int],
+    uses_held_out: bool,
+    max_window_count: int,
 ) -> list[RevisionScore]:
-    """Score revisions on one sample of the logs. No ``numbers`` means the genesis and the newest two.
+    """Score revisions on the same ``max_window_count`` windows. No ``numbers`` means the genesis and the newest two.
 
-    The sample comes from all episodes if ``uses_held_out`` is false, or if the site holds none out.
+    The windows come from all episodes if ``uses_held_out`` is false, or if the site holds none out.
     """
     head = (await pool.get_head()).message
     if unknown := [number for number in numbers if not 0 <= number <= head.number]:
         raise CoframeError(f"revision {unknown[0]} does not exist; the pool has revisions 0 to {head.number}")
 
-    def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[Episodes, bool]:
+    def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[ClipSample, bool]:
         with ExitStack() as stack:
             if uses_held_out:
                 site_logs = stack.enter_context(closing(SiteLogs(directory, settings, round_config=round_config)))
                 source = site_logs.select_stem(assets.stem, config)
             else:
-                logs = keep_action_positions(directory, open_site_logs(directory, settings), assets.stem)
+                logs, manifest = open_other_logs(directory, settings, read_manifest(directory))
+                logs = keep_action_positions(logs, assets.stem, manifest)
                 stem = isolate_encoder(assets.stem)
                 source = stack.enter_context(closing(LogSource(logs, stem, thread_count=settings.thread_count)))
-            sample = source.sample_held_out if source.held_out_episode_count else source.sample_episodes
-            return sample(EVALUATION_WINDOW_COUNT, HORIZON, EVALUATION_SEED), source.held_out_episode_count > 0
+            return source.sample_clips(max_window_count, EVALUATION_SEED), source.held_out_episode_count > 0
 
     scores, samples, cache = [], {}, PoolCache()
     round_config = await find_round_config(pool)
@@ -97,7 +108,7 @@ async def evaluate_revisions(
         assets = await cache.get_assets(pool, config.assets)
         if config.assets not in samples:
             samples[config.assets] = sample_logs(config, assets)
-        episodes, is_held_out = samples[config.assets]
+        sample, is_held_out = samples[config.assets]
         try:
             weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
         except RefusalError as error:
@@ -105,15 +116,24 @@ async def evaluate_revisions(
                 raise
             logger.warning("a revision is left out, because the pool no longer has its weights", revision=number)
             continue
-        ratios, rotated = measure_held_out_ratios(config.model, weights, episodes), None
-        if (is_held_out or not uses_held_out) and (
-            action_map := load_action_map(directory, settings, assets.stem)
-        ) is not None:
-            rotated = measure_held_out_ratios(config.model, weights, map_episodes(episodes, action_map)).one_step
-        measure = "feature" if config.model.has_decoder else "latent"
+        action_map = load_action_map(directory, settings, assets.stem) if is_held_out or not uses_held_out else None
+        ratios = measure_clips(config.model, weights, sample, action_map)
         scores.append(
             RevisionScore(
-                number, hash_message(revision), *ratios, ratios.ignores_actions, measure, rotated, is_held_out
+                number,
+                hash_message(revision),
+                ratios.one_step.value,
+                ratios.five_step.value,
+                ratios.shuffled,
+                ratios.shuffled - ratios.one_step.value < MIN_ACTION_GAP,
+                "feature" if config.model.has_decoder else "latent",
+                ratios.rotated,
+                is_held_out,
+                sum(len(clip.windows) for clip in sample.clips),
+                sample.total_window_count,
+                len(sample.clips) < sample.total_clip_count,
+                ratios.one_step.standard_error,
+                ratios.five_step.standard_error,
             )
         )
     return scores

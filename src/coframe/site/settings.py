@@ -1,29 +1,22 @@
 """``site.toml``: what an operator chooses for one site. ``docs/site.md`` describes each key."""
 
-import json
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
+import tomli_w
 from msgspec.structs import replace
 
 from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
-from coframe.client.pool_cache import RoundTerms
 from coframe.datasets import LogOptions
-from coframe.protocol.config_files import load_config, read_toml
+from coframe.protocol.config_files import convert_config, read_toml
 from coframe.protocol.encoding import PositiveCount
-from coframe.site.disclosure_policy import (
-    LIMIT_FLOORS,
-    PINNED_LIMITS_FILE_NAME,
-    DisclosurePolicy,
-    PinnedLimits,
-    load_confirmed_quorum,
-    load_pinned_limits,
-    pin_limits,
-)
-from coframe.site.settings_copy import verify_settings_files
+from coframe.site.disclosure_policy import LIMIT_FLOORS, DisclosurePolicy, LimitPins, PinnedLimits
+from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
-_HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change."
+_HEADER_START = "# Settings of this site; see docs/site.md."  # `site join` of every release writes it.
+_HEADER = f"{_HEADER_START} After an edit, run `coframe site apply` and restart `coframe site run`."
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
@@ -45,53 +38,67 @@ class SiteSettings(msgspec.Struct, frozen=True):
     version: Literal[1, 2, 3] = 1
 
 
-def _list_operator_limits(path: Path, table: dict[str, int], version: int, pinned: PinnedLimits) -> set[str]:
-    """Return the keys of ``LIMIT_FLOORS`` that ``table`` sets, except those that an earlier ``site join`` wrote."""
+def _list_operator_limits(table: dict[str, int], version: int, pinned: PinnedLimits | None) -> set[str]:
+    """Return the keys of ``LIMIT_FLOORS`` that ``table`` sets, except those that ``site join`` wrote."""
     keys = {key for key in LIMIT_FLOORS if key in table}
-    if version >= 3 or _HEADER.encode() not in path.read_bytes():
+    if version >= 3:
         return keys
     if version == 2:
-        is_written_by_join = table.get("min_quorum") == pinned.min_quorum >= LIMIT_FLOORS["min_quorum"]
-        return keys - {"min_quorum"} if is_written_by_join else keys
+        min_quorum = (pinned or PinnedLimits()).min_quorum
+        return keys - {"min_quorum"} if table.get("min_quorum") == min_quorum >= LIMIT_FLOORS["min_quorum"] else keys
     # Release 0.1.0 wrote only min_local_steps, and pinned no copy. Without a copy, an edit cannot be recognized.
-    if "min_quorum" not in table or not path.with_name(PINNED_LIMITS_FILE_NAME).exists():
+    if "min_quorum" not in table or pinned is None:
         return set()
     return {key for key in keys if table[key] != getattr(pinned, key)}  # Release 0.2.0 wrote the pinned values.
 
 
-def _resolve_limits(directory: Path, settings: SiteSettings) -> dict[str, int]:
+def _resolve_limits(settings: SiteSettings, written_keys: Iterable[str], pins: LimitPins) -> dict[str, int]:
     """Return the limits that the operator has not chosen. Outside a trial, none is below ``LIMIT_FLOORS``."""
-    path, pinned = directory / SETTINGS_FILE_NAME, load_pinned_limits(directory)
-    written_keys = read_toml(path).get("disclosure", {}) if path.exists() else {}
     table = {key: getattr(settings.disclosure, key) for key in written_keys}  # The file can have "10" or 10.0 for 10.
-    operator_keys = _list_operator_limits(path, table, settings.version, pinned) if table else set()
+    operator_keys, pinned = _list_operator_limits(table, settings.version, pins.limits), pins.limits or PinnedLimits()
     limits = {
         key: max(table.get(key, getattr(pinned, key)), 0 if settings.disclosure.is_trial else floor)
         for key, floor in LIMIT_FLOORS.items()
     }
-    limits["min_quorum"] = max(limits["min_quorum"], load_confirmed_quorum(directory))
+    limits["min_quorum"] = max(limits["min_quorum"], pins.confirmed_quorum)
     return {key: value for key, value in limits.items() if key not in operator_keys}
 
 
-def load_settings(directory: Path) -> SiteSettings:
-    """Return the defaults if there is no file. Relative paths in the file are relative to ``directory``."""
+def read_settings_table(directory: Path) -> dict[str, Any] | None:
+    """Return the validated keys of ``site.toml``, or None if it is missing or has none."""
     path = directory / SETTINGS_FILE_NAME
-    settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
-    verify_settings_files(directory)
+    if not path.exists() or not (table := read_toml(path)):
+        return None
+    convert_config(table, SiteSettings, str(path))
+    return table if _HEADER_START.encode() in path.read_bytes() else table | {"version": 3}
+
+
+def convert_settings(directory: Path, table: dict[str, Any], pins: LimitPins) -> SiteSettings:
+    """Relative paths in ``table`` are relative to ``directory``. ``pins`` has the limits that it omits."""
+    settings = convert_config(table, SiteSettings, str(directory / SETTINGS_FILE_NAME))
     return replace(
         settings,
-        disclosure=replace(settings.disclosure, **_resolve_limits(directory, settings)),
+        disclosure=replace(settings.disclosure, **_resolve_limits(settings, table.get("disclosure", ()), pins)),
         data=settings.data and directory / settings.data,
         export_path=settings.export_path and directory / settings.export_path,
         tuned_export_path=settings.tuned_export_path and directory / settings.tuned_export_path,
     )
 
 
-def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, terms: RoundTerms) -> DisclosurePolicy:
-    """Pin the limits of a site that ``site join`` has not pinned them for, and return its resulting policy."""
-    is_from_file = policy == load_settings(directory).disclosure
-    pin_limits(directory, terms)
-    return load_settings(directory).disclosure if is_from_file else policy
+def write_settings_file(directory: Path, text: str) -> None:
+    write_file_atomically(directory / SETTINGS_FILE_NAME, text.encode(), PRIVATE_FILE_MODE)
+
+
+def restore_settings_file(directory: Path, declaration: str, network: NetworkSettings | None) -> None:
+    """Write a missing ``site.toml`` from the manifest."""
+    values = {
+        key: value for key, value in msgspec.to_builtins(network or NetworkSettings()).items() if value is not None
+    }
+    write_settings_file(directory, f"{_HEADER}\n{declaration}\n{tomli_w.dumps({'network': values})}")
+
+
+def is_same_path(first: Path | None, second: Path | None) -> bool:
+    return first is not None and second is not None and first.resolve() == second.resolve()
 
 
 def make_data_path_absolute(path: Path) -> Path:
@@ -99,12 +106,6 @@ def make_data_path_absolute(path: Path) -> Path:
     parts = path.absolute().parts
     length = max((index + 1 for index, part in enumerate(parts) if part == ".."), default=1)
     return Path(*parts[:length]).resolve().joinpath(*parts[length:])
-
-
-def _format_value(value: object) -> str:
-    if isinstance(value, dict):
-        return "{ " + ", ".join(f"{_format_value(key)} = {_format_value(item)}" for key, item in value.items()) + " }"
-    return json.dumps(value, ensure_ascii=False, default=str)
 
 
 def format_initial_settings(
@@ -118,7 +119,7 @@ def format_initial_settings(
     defaults = SiteSettings()
 
     def format_key(key: str, value: object, example: object) -> str:
-        line = f"{key} = {_format_value(example if value is None else value)}"
+        line = tomli_w.dumps({key: example if value is None else value}).rstrip()
         return f"# {line}" if value is None else line
 
     log_keys = {
@@ -132,11 +133,10 @@ def format_initial_settings(
     lines = [
         _HEADER,
         format_key("version", 2, None),
-        format_key("data", data and make_data_path_absolute(data), "/srv/robot-logs"),
+        format_key("data", data and str(make_data_path_absolute(data)), "/srv/robot-logs"),
         *(format_key(key, None, getattr(defaults, key)) for key in ("thread_count", "max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),
-        "\n[logs]",
-        *(format_key(key, value, None) for key, value in log_keys.items()),
+        f"\n{tomli_w.dumps({'logs': log_keys}).rstrip()}",
         "\n[network]",
         format_key("proxy", proxy, "http://proxy.example.com:3128"),
         format_key("upload_mbit_s", None, 50),

@@ -10,7 +10,7 @@ from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
 from coframe.protocol.model_config import ModelConfig
 from coframe.site.action_rotation import ActionMap
-from coframe.site.input_layout import InputLayout, adapt_stem, check_layout_file
+from coframe.site.input_layout import InputLayout, adapt_stem
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 
@@ -38,7 +38,6 @@ def build_site_export(
 
     ``layout`` is None for a site without logs, whose export takes the pool's inputs.
     """
-    check_layout_file(directory)
     metadata = {**metadata, "frame": "pool"}
     if action_map is not None:
         metadata["actions"] = "rotated"

@@ -3,16 +3,16 @@
 import secrets
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 import structlog
 
 from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
-from coframe.client.network_settings import SETTINGS_FILE_NAME
-from coframe.datasets import LogError, Logs, LogSource, open_logs
+from coframe.datasets import LogError, Logs, LogSource
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.held_out import HeldOutSplit
 from coframe.formats import get_round_format
@@ -21,25 +21,28 @@ from coframe.model.layout import get_parameter_count
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.variety import check_variety
-from coframe.protocol.config_files import ConfigError
-from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.declaration import commit_manifest, load_settings
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.encoder_process import isolate_encoder
-from coframe.site.input_layout import (
-    INPUT_LAYOUT_FILE_NAME,
-    InputLayout,
+from coframe.site.evaluation_files import save_left_out
+from coframe.site.input_layout import InputLayout
+from coframe.site.manifest import Manifest, copy_inputs, read_manifest
+from coframe.site.settings import SiteSettings, is_same_path
+from coframe.site.site_inputs import (
+    CACHE_DIRECTORY_NAME,
+    HELD_OUT_FILE_NAME,
+    MAX_INDEX_SHARE,
+    create_index_cache,
+    hash_match,
     keep_action_positions,
-    keep_column_order,
-    load_input_layout,
-    save_input_layout,
+    migrate_selection,
+    open_other_logs,
+    open_site_logs,
+    record_inputs,
 )
-from coframe.site.settings import SiteSettings, load_settings
-from coframe.site.state import read_state
 
-CACHE_DIRECTORY_NAME = ".coframe-cache"
-HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
-_MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
 _ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 
 logger = structlog.get_logger()
@@ -51,27 +54,6 @@ def _compute_round_size(config: PoolConfig) -> int:
         return 0
     trace_size = get_trace_size(config.model, config.recipe, config.audit)
     return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
-
-
-def _has_committed(directory: Path) -> bool:
-    """Return whether the site has ever committed to a delta. An unreadable state may have recorded one."""
-    with suppress(IntegrityError, OSError):
-        return read_state(directory).last_committed_round > 0
-    return True
-
-
-def _create_index_cache(directory: Path, settings: SiteSettings) -> DiskCache:
-    return DiskCache(
-        directory / CACHE_DIRECTORY_NAME / "index.sqlite", int(_MAX_INDEX_SHARE * settings.max_disk_gb * 1e9)
-    )
-
-
-def open_site_logs(directory: Path, settings: SiteSettings, index_cache: DiskCache | None = None) -> Logs:
-    if settings.data is None:
-        raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
-    cache = index_cache or _create_index_cache(directory, settings)
-    # LogSource selects the pool's cameras.
-    return open_logs(settings.data, settings.logs, allow_any_camera=True, index_cache=cache)
 
 
 class SiteLogs:
@@ -88,7 +70,7 @@ class SiteLogs:
         split: HeldOutSplit | None = None,
         round_config: PoolConfig | None = None,
     ) -> None:
-        """Only the daemon replaces the stored input layout: a command may read other logs, with another ``split``."""
+        """Only the daemon replaces the inputs in the manifest: a command may read other logs, with a ``split``."""
         self._split = split
         self._split_min_count = 0  # The transitions that the training side of `_source` had to keep.
         self._round_config = round_config  # The pool's current one. A revision's can have fewer steps.
@@ -96,12 +78,14 @@ class SiteLogs:
         self._settings = settings
         self._is_daemon = is_daemon
         self._logs: Logs | None = None
+        self._stored_manifest = self._manifest = Manifest()  # As read before the index, and as the index used it.
+        self._layout: InputLayout | None = None  # That of `_source`.
         self._indexed_at = time.monotonic()
         self._source: LogSource | None = None
         self._stem: Stem | None = None
         self._isolated_stem: Stem | None = None  # Outlives each source, so that all use one encoder process.
         self._config: PoolConfig | None = None
-        self._index_cache = _create_index_cache(directory, settings)
+        self._index_cache = create_index_cache(directory, settings)
         self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
         self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
         self.sampled_transition_count = 0  # The distinct transitions that the latest sample was drawn from.
@@ -122,7 +106,14 @@ class SiteLogs:
         if self._logs is not None:
             return self._logs
         self._indexed_at = time.monotonic()
-        self._logs = logs = open_site_logs(self._directory, self._settings, self._index_cache)
+        directory, settings = self._directory, self._settings
+        self._stored_manifest = read_manifest(directory)
+        if self._split is None:
+            self._manifest = migrate_selection(directory, settings, self._stored_manifest, may_choose=False)
+            logs = open_site_logs(directory, settings, self._manifest, self._index_cache)
+        else:
+            logs, self._manifest = open_other_logs(directory, settings, self._stored_manifest)
+        self._logs = logs
         logger.info(
             "logs indexed",
             episodes=logs.episode_count,
@@ -151,21 +142,19 @@ class SiteLogs:
             self._isolated_stem = isolated_stem = isolate_encoder(stem, self._isolated_stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
-            logs = keep_action_positions(self._directory, self.load_index(), stem)
             self._split_min_count = self._compute_required_count(self._round_config or self._config)
             split = self._split or HeldOutSplit(
                 self._directory / HELD_OUT_FILE_NAME, self._split_min_count, self._settings.thread_count
             )
             with self._discard_index_on_error():
                 source = LogSource(
-                    logs,
+                    keep_action_positions(self.load_index(), stem, self._manifest),
                     isolated_stem,
                     feature_cache=self._feature_cache,
                     split=split,
                     thread_count=self._settings.thread_count,
-                    has_committed=(logs.has_camera_choice or logs.has_action_choice)
-                    and _has_committed(self._directory),
                 )
+            self._record_inputs(source, stem)
             self._source, self._stem = source, stem
             for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
                 logger.warning("a log file is unreadable", cause=problem)
@@ -181,6 +170,24 @@ class SiteLogs:
             self._limit_caches(config)
         return self._source
 
+    def _record_inputs(self, source: LogSource, stem: Stem) -> None:
+        """Make the inputs durable before they are used. A command does so only for a site's first, declared logs."""
+        directory, settings, stored = self._directory, self._settings, self._stored_manifest
+        resolved = record_inputs(self._manifest, source, settings.logs, stem if self._is_daemon else None)
+        self._layout = resolved.layout
+        if self._is_daemon:
+            save_left_out(directory, source.logs.findings.summarize_left_out())
+        elif stored.layout is not None or not is_same_path(settings.data, load_settings(directory).data):
+            return
+
+        def replace_inputs(manifest: Manifest) -> Manifest:
+            """``site apply`` can have committed other inputs since the index was built."""
+            return copy_inputs(manifest, resolved) if copy_inputs(manifest, stored) == manifest else manifest
+
+        if resolved != stored:
+            commit_manifest(directory, replace_inputs)
+            self._stored_manifest = self._manifest = resolved
+
     def _compute_required_count(self, config: PoolConfig | None) -> int:
         example_count = 0 if config is None else config.recipe.local_steps * BATCH_SIZE
         return get_required_transition_count(self._settings.disclosure, example_count)
@@ -190,36 +197,19 @@ class SiteLogs:
         max_size = int(self._settings.max_disk_gb * 1e9)
         reserved_size = _ROUND_SIZE_FACTOR * _compute_round_size(config)
         free_size = max(0, max_size - reserved_size)
-        index_size = min(free_size, int(_MAX_INDEX_SHARE * max_size))
+        index_size = min(free_size, int(MAX_INDEX_SHARE * max_size))
         # The features are evicted first: they are far larger than the index.
         self._feature_cache.set_max_size(free_size - min(index_size, self._index_cache.get_size()), reserved_size)
         self._index_cache.set_max_size(index_size, reserved_size)
 
-    def load_stored_layout(self, stem: Stem) -> InputLayout | None:
-        data = self._settings.data
-        return None if data is None else load_input_layout(self._directory, data, self._settings.logs, stem)
-
     def resolve_layout(self, stem: Stem) -> InputLayout:
         """Return the layout of the matched logs. While they are not matched, a stored layout saves reading them."""
-        stored, settings = self.load_stored_layout(stem), self._settings
-        if stored is not None and (self._source is None or stem is not self._stem):
-            return stored
-        layout = InputLayout.from_source(self.select_stem(stem))
-        with suppress(IntegrityError):  # A damaged file stays, and stops only the exports.
-            layout = keep_column_order(self._directory, settings.logs, layout)
-            if self._is_daemon and layout != stored and settings.data is not None:
-                save_input_layout(self._directory, settings.data, settings.logs, stem, layout)
-        if not self._is_daemon:
-            self._save_first_order(layout)
-        return layout
-
-    def _save_first_order(self, layout: InputLayout) -> None:
-        """Fix the column order at a site's first export, which a command can write before the daemon has run."""
-        directory, data = self._directory, self._settings.data
-        if data is not None and not (directory / INPUT_LAYOUT_FILE_NAME).exists():
-            configured = load_settings(directory).data
-            if configured is not None and configured.resolve() == data.resolve():
-                save_input_layout(directory, data, self._settings.logs, None, layout)
+        if self._source is None or stem is not self._stem:
+            manifest = read_manifest(self._directory)
+            if manifest.layout is not None and manifest.match_hash == hash_match(self._settings.logs, stem):
+                return manifest.layout
+        self.select_stem(stem)
+        return cast(InputLayout, self._layout)
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
         """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""
@@ -258,7 +248,7 @@ class SiteLogs:
             transitions = source.sample_transitions(count, seed)
         self.sampled_transition_count = max(cached_count, len(np.unique(transitions.transition_ids)))
         check_transition_count(self.sampled_transition_count, count, policy)
-        check_variety(transitions, self.reference, self._stem)
+        check_variety(transitions, self.reference, self._stem, all(source.find_static_cameras()))
         source.check_cameras(seed)
         return transitions
 

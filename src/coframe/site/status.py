@@ -6,7 +6,7 @@ from pathlib import Path
 
 from coframe.client.credentials import load_credentials
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed
@@ -14,7 +14,8 @@ from coframe.protocol.site_errors import SiteError, assess_scores
 from coframe.site.abandonment import describe_abandonment
 from coframe.site.advice import DISK_FULL_ADVICE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import is_pool_full
-from coframe.site.evaluation_files import ScoreHistory, load_record
+from coframe.site.declaration import describe_unapplied_changes, read_settings_versions
+from coframe.site.evaluation_files import LeftOutReport, ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
 from coframe.site.notices import load_notices
 from coframe.site.state import (
@@ -55,6 +56,7 @@ class SiteStatus:
     model_error: SiteError | None  # Of the newest revision that the daemon has scored.
     lacks_held_out_episodes: bool
     discontinuities: list[str]  # What each one abandoned.
+    left_out: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
@@ -78,11 +80,16 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         assess_scores(credentials.name, history.scores) if history and history.scores else None,
         history is not None and not history.scores,
         [describe_abandonment(applied) for applied in state.discontinuities or ()],
+        (load_record(directory, LeftOutReport) or LeftOutReport(())).lines,
     )
 
 
 def _list_notices(directory: Path, state: SiteState) -> list[str]:
     notices = load_notices(directory)
+    try:
+        notices += filter(None, [describe_unapplied_changes(directory, read_settings_versions(directory))])
+    except CoframeError as error:
+        notices.append(f"The site cannot start: {error}")
     # A full disk also keeps the site from recording the failure in its history.
     free_bytes = shutil.disk_usage(directory).free
     if free_bytes < max(MIN_FREE_BYTES, state.head.message.weights.size if state.head else 0):

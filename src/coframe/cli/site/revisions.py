@@ -12,34 +12,47 @@ from coframe.cli.output import format_number, print_json, print_table, reserve_s
 from coframe.cli.site.settings import load_site_settings
 from coframe.client.transport import PoolClient
 from coframe.datasets.held_out import MIN_EPISODE_COUNT
-from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
-from coframe.site.settings import SiteSettings, load_settings
+from coframe.site.declaration import load_settings
+from coframe.site.revision_commands import RevisionScore, TuningResult, evaluate_revisions, write_tuned_revision
+from coframe.site.settings import SiteSettings, is_same_path
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 
 def _load_local_settings(directory: Path, data: Path | None, episodes: str | None = None) -> tuple[SiteSettings, bool]:
     """Return the settings of a command that discloses nothing, and whether ``data`` is not the site's own logs."""
     settings, configured = load_site_settings(directory, data, episodes), load_settings(directory).data
-    is_other_data = data is not None and configured is not None and data.resolve() != configured.resolve()
-    if is_other_data and not episodes:  # The site's own selection names episodes of its own logs.
-        settings = replace(settings, logs=replace(settings.logs, episodes=()))
+    is_other_data = data is not None and configured is not None and not is_same_path(data, configured)
+    if is_other_data or episodes:  # The site's own options name episodes of its own selection.
+        selected = settings.logs.episodes if episodes else ()
+        settings = replace(settings, logs=replace(settings.logs, episodes=selected, held_out=()))
     return settings, is_other_data
+
+
+def _format_ratio(score: RevisionScore, ratio: float, standard_error: float | None) -> str:
+    error = "?" if standard_error is None else format_number(standard_error)
+    return f"{format_number(ratio)} ± {error}" if score.is_sample else f"{format_number(ratio)}"
 
 
 @interrupt_immediately()
 def compare_revisions(
-    revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
+    revisions: Sequence[int],
+    directory: Path,
+    data: Path | None,
+    episodes: str | None,
+    max_window_count: int,
+    as_json: bool,
 ) -> None:
     settings, is_other_data = _load_local_settings(directory, data, episodes)
     uses_held_out = not episodes and not is_other_data
     scores = run_with_client(
-        directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out)
+        directory,
+        lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out, max_window_count),
     )
     if uses_held_out and not all(score.is_held_out for score in scores):
         click.echo(
             f"warning: the site holds no episode out, which takes {MIN_EPISODE_COUNT} episodes and a tenth more than "
             "min_transition_count, so these ratios come from its training episodes and are too low; pass --data or "
-            "--episodes for other logs",
+            "--episodes for other logs, or set `held_out` under [logs]",
             err=True,
         )
     if as_json:
@@ -50,9 +63,9 @@ def compare_revisions(
             score.revision,
             score.revision_hash[:16],
             score.measure,
-            *map(
-                format_number, (score.one_step_ratio, score.five_step_ratio, score.shuffled_ratio, score.rotated_ratio)
-            ),
+            _format_ratio(score, score.one_step_ratio, score.one_step_standard_error),
+            _format_ratio(score, score.five_step_ratio, score.five_step_standard_error),
+            *map(format_number, (score.shuffled_ratio, score.rotated_ratio)),
         )
         for score in scores
     ]
@@ -65,7 +78,18 @@ def compare_revisions(
         ">shuffled actions",
         ">rotated actions",
     ]
-    print_table(columns, rows, "Held-out episodes" if scores[-1].is_held_out else "All selected episodes")
+    last = scores[-1]
+    subject = "held-out episodes" if last.is_held_out else "selected episodes"
+    print_table(columns, rows, f"A sample of the {subject}" if last.is_sample else f"All {subject}")
+    if last.is_sample:
+        click.echo(
+            f"Scored {last.window_count:,} random windows of {last.total_window_count:,}; ± is one standard error. "
+            "Raise --max-window-count to score more."
+        )
+    else:
+        click.echo(f"Scored all {last.window_count:,} readable windows.")
+    if last.is_held_out and not settings.logs.held_out:
+        click.echo("The score is approximate: an edited copy of a held-out episode can be among the training episodes.")
     click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
     if any(score.measure == "latent" for score in scores):
         click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")

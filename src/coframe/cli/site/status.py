@@ -46,8 +46,11 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
             click.echo(f"  What to do: {error.remedy}")
     if status.lacks_held_out_episodes:
         click.echo(
-            "Model: its error here is unknown, because the logs are too small to hold episodes out. Record more."
+            "Model: its error here is unknown, because the logs are too small to hold episodes out, or repeat one "
+            "script. Record more, or name some with `held_out` under [logs]."
         )
+    for line in status.left_out:
+        click.echo(f"Left out of the logs: {line}")
     for path, description in status.evidence.items():
         click.echo(f"The pool broke a promise: {description}. Proof: {path}")
     for notice in (*status.discontinuities, *status.notices):

@@ -29,7 +29,7 @@ POSITIVE_COUNT = click.IntRange(min=1)
 JSON_OPTION = Option(["--json", "as_json"], is_flag=True, help="Print JSON instead of text.")
 
 
-def _create_list_option(name: str, description: str) -> Option:
+def create_list_option(name: str, description: str) -> Option:
     return Option([name], multiple=True, help=f"{description} Repeat the option, or separate values with commas.")
 
 
@@ -44,21 +44,21 @@ def create_single_option(name: str, value_type: click.ParamType[Any], descriptio
     return Option([name], type=value_type, multiple=True, callback=get_only_value, help=description)
 
 
-EPISODES_OPTION = _create_list_option("--episodes", "Logs: only these episodes; names or patterns, such as 28,29,3*.")
+EPISODES_OPTION = create_list_option("--episodes", "Logs: only these episodes; names or patterns, such as 28,29,3*.")
 LOG_SELECTION_OPTIONS = (
-    _create_list_option("--camera", "Logs: the camera keys or topics."),
-    _create_list_option("--camera-rename", "Logs: OLD=NEW gives a camera the key that it has in other recordings."),
-    _create_list_option("--action", "Logs: the keys or topics that hold the action."),
-    _create_list_option("--action-field", "ROS logs: the parts of the action messages, such as position."),
-    _create_list_option("--action-names", "Logs: names for the action columns that have none, in order."),
-    _create_list_option("--action-scale", "Logs: PATTERN=FACTOR multiplies action columns, such as '*=0.0174533'."),
-    _create_list_option("--state", "Logs: the keys or topics that hold the robot's state vector."),
-    _create_list_option("--state-field", "ROS logs: the parts of the state messages."),
-    _create_list_option("--state-names", "Logs: names for the state columns that have none, in order."),
-    _create_list_option("--state-scale", "Logs: PATTERN=FACTOR multiplies state columns."),
-    _create_list_option("--rename", "Logs: OLD=NEW renames an action or state column."),
+    create_list_option("--camera", "Logs: the camera keys or topics."),
+    create_list_option("--camera-rename", "Logs: OLD=NEW gives a camera the key that it has in other recordings."),
+    create_list_option("--action", "Logs: the keys or topics that hold the action."),
+    create_list_option("--action-field", "ROS logs: the parts of the action messages, such as position."),
+    create_list_option("--action-names", "Logs: names for the action columns that have none, in order."),
+    create_list_option("--action-scale", "Logs: PATTERN=FACTOR multiplies action columns, such as '*=0.0174533'."),
+    create_list_option("--state", "Logs: the keys or topics that hold the robot's state vector."),
+    create_list_option("--state-field", "ROS logs: the parts of the state messages."),
+    create_list_option("--state-names", "Logs: names for the state columns that have none, in order."),
+    create_list_option("--state-scale", "Logs: PATTERN=FACTOR multiplies state columns."),
+    create_list_option("--rename", "Logs: OLD=NEW renames an action or state column."),
     EPISODES_OPTION,
-    _create_list_option("--assume", "Logs: assumptions under which ambiguous frames are read; see `data inspect`."),
+    create_list_option("--assume", "Logs: assumptions under which ambiguous frames are read; see `data inspect`."),
     create_single_option("--fps", click.FLOAT, "HDF5 logs: the frame rate, if the files store none."),
     create_single_option("--maximum-gap-ms", POSITIVE_COUNT, "ROS logs: the longest pause within an episode (1000)."),
     create_single_option("--command-timeout-ms", POSITIVE_COUNT, "ROS logs: how long a message stays in force."),

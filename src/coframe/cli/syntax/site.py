@@ -14,6 +14,7 @@ from coframe.cli.syntax.parameters import (
     JSON_OPTION,
     LOG_OPTIONS,
     POSITIVE_COUNT,
+    create_list_option,
     create_single_option,
 )
 
@@ -47,6 +48,21 @@ _COMMANDS = (
             "logs, whose frames a reader of the delta can approximate.",
         ),
         *LOG_OPTIONS,
+        create_list_option("--static-camera", "Logs: cameras whose frames need not vary, and so may be disclosed."),
+        create_list_option("--held-out", "Logs: the held-out episodes; names, paths below --data, or patterns."),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "apply",
+        "site.apply:apply_settings",
+        "Show how the inputs and limits in site.toml differ from those that the site follows, and commit them.",
+        _DIRECTORY_OPTION,
+        Option(["--dry-run", "is_dry_run"], is_flag=True, help="Show and check the edit, but do not commit it."),
+        Option(
+            ["--reset-inputs", "resets_inputs"],
+            is_flag=True,
+            help="Choose the camera, the action and the exports' column order again from the present logs.",
+        ),
         JSON_OPTION,
     ),
     LazyCommand(
@@ -89,6 +105,12 @@ _COMMANDS = (
         _DIRECTORY_OPTION,
         _DATA_OPTION,
         EPISODES_OPTION,
+        Option(
+            ["--max-window-count"],
+            type=POSITIVE_COUNT,
+            default=8192,
+            help="Score a random sample of about this many 5-step windows if the episodes have more.",
+        ),
         JSON_OPTION,
     ),
     LazyCommand(

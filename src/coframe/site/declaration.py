@@ -1,0 +1,204 @@
+"""Combines ``site.toml`` with the manifest. Inputs and laxer limits apply only after ``coframe site apply``."""
+
+import tomllib
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import structlog
+import tomli_w
+from msgspec.structs import asdict, replace
+
+from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings
+from coframe.client.pool_cache import RoundTerms
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.errors import CoframeError
+from coframe.site.disclosure_policy import DisclosurePolicy, pin_limits, select_stricter_limit
+from coframe.site.legacy_settings import read_legacy_pins, read_settings_copy
+from coframe.site.manifest import Manifest, read_manifest, update_manifest
+from coframe.site.settings import SiteSettings, convert_settings, read_settings_table
+
+_INPUT_KEYS = ("data", "logs")
+_DECLARED_KEYS = ("version", "max_submissions_per_day", "disclosure", *_INPUT_KEYS)
+
+Table = dict[str, Any]
+
+logger = structlog.get_logger()
+
+
+class Change(msgspec.Struct, frozen=True):
+    """A key whose value in ``site.toml`` differs from the manifest's. The values are JSON."""
+
+    key: str
+    declared: str
+    edited: str
+    is_input: bool
+    is_laxer: bool
+
+    def __str__(self) -> str:
+        return f"{self.key}: {self.declared} -> {self.edited}{' (laxer)' * self.is_laxer}"
+
+
+class SettingsVersions(NamedTuple):
+    manifest: Manifest  # Migrated, but not necessarily stored.
+    declared: SiteSettings  # The manifest's inputs and limits, and the other keys of ``edited``.
+    edited: SiteSettings  # ``site.toml``, or ``declared`` if the file is missing or empty.
+    edited_declaration: str | None  # What ``site apply`` would commit. None if the file is missing or empty.
+
+
+def _format_declaration(table: Table) -> str:
+    return tomli_w.dumps({key: table[key] for key in _DECLARED_KEYS if key in table})
+
+
+def _migrate_manifest(directory: Path, manifest: Manifest, table: Table | None) -> Manifest:
+    """Declare ``table``, but keep each stricter limit with which release 0.4.0 last started."""
+    copy = read_settings_copy(directory)
+    if manifest.pins.limits is None:
+        manifest = replace(manifest, pins=read_legacy_pins(directory, copy))
+    if copy is None:
+        return replace(manifest, declaration=None if table is None else _format_declaration(table))
+    table, limits = table or {}, asdict(copy.disclosure)
+    if table:
+        edited = asdict(convert_settings(directory, table, manifest.pins).disclosure)
+        limits = {
+            key: value for key, value in limits.items() if select_stricter_limit(key, value, edited[key]) != edited[key]
+        }
+    declaration = _format_declaration(table | {"disclosure": table.get("disclosure", {}) | limits})
+    return replace(manifest, declaration=declaration, network=copy.network, thread_count=copy.thread_count)
+
+
+def _complete_manifest(directory: Path, manifest: Manifest, table: Table | None) -> Manifest:
+    """Take from ``table`` what has no other reading: all of it at first, and the inputs until logs have matched."""
+    if manifest.declaration is None:
+        return _migrate_manifest(directory, manifest, table)
+    if manifest.layout is None and table is not None:
+        limits = {key: value for key, value in tomllib.loads(manifest.declaration).items() if key not in _INPUT_KEYS}
+        inputs = {key: table[key] for key in _INPUT_KEYS if key in table}
+        return replace(manifest, declaration=_format_declaration(limits | inputs))
+    return manifest
+
+
+def _build_versions(directory: Path, table: Table | None) -> SettingsVersions:
+    manifest = _complete_manifest(directory, read_manifest(directory), table)
+    declaration = tomllib.loads(manifest.declaration or "")
+    if table is None:
+        declared = convert_settings(directory, declaration, manifest.pins)
+        declared = replace(declared, network=manifest.network or NetworkSettings(), thread_count=manifest.thread_count)
+        return SettingsVersions(manifest, declared, declared, None)
+    others = {key: value for key, value in table.items() if key not in _DECLARED_KEYS}
+    declared, edited = (convert_settings(directory, item, manifest.pins) for item in (others | declaration, table))
+    return SettingsVersions(manifest, declared, edited, _format_declaration(table))
+
+
+def read_settings_versions(directory: Path) -> SettingsVersions:
+    """Raises ``ConfigError`` if ``site.toml`` is invalid. Nothing is written."""
+    return _build_versions(directory, read_settings_table(directory))
+
+
+def load_declared_settings(directory: Path) -> SiteSettings | None:
+    """Return the manifest's settings without reading ``site.toml``, or None if it lacks the network settings."""
+    versions = _build_versions(directory, None)
+    return None if versions.manifest.network is None else versions.declared
+
+
+def load_settings(directory: Path) -> SiteSettings:
+    """Return the settings that the site follows: the manifest's inputs, and the stricter value of each limit."""
+    return _merge_versions(read_settings_versions(directory))
+
+
+def _merge_versions(versions: SettingsVersions) -> SiteSettings:
+    _, declared, edited, _ = versions
+    limits = {
+        key: select_stricter_limit(key, value, getattr(edited.disclosure, key))
+        for key, value in asdict(declared.disclosure).items()
+    }
+    max_count = min(declared.max_submissions_per_day, edited.max_submissions_per_day)
+    return replace(declared, disclosure=DisclosurePolicy(**limits), max_submissions_per_day=max_count)
+
+
+def list_changes(versions: SettingsVersions) -> list[Change]:
+    def list_values(settings: SiteSettings) -> Table:
+        return {
+            "data": settings.data and str(settings.data),
+            **{f"logs.{key}": value for key, value in asdict(settings.logs).items()},
+            "max_submissions_per_day": settings.max_submissions_per_day,
+            **{f"disclosure.{key}": value for key, value in asdict(settings.disclosure).items()},
+        }
+
+    changes, edited_values = [], list_values(versions.edited)
+    for key, declared in list_values(versions.declared).items():
+        is_input, edited = key.startswith(_INPUT_KEYS), edited_values[key]
+        old, new = (msgspec.json.encode(value).decode() for value in (declared, edited))
+        if old != new:
+            is_laxer = not is_input and select_stricter_limit(key.rpartition(".")[2], declared, edited) == declared
+            changes.append(Change(key, old, new, is_input, is_laxer))
+    return changes
+
+
+def describe_unapplied_changes(directory: Path, versions: SettingsVersions) -> str | None:
+    """Return how ``site.toml`` differs from the manifest, what the site does meanwhile, and the remedy."""
+    path, changes = directory / SETTINGS_FILE_NAME, list_changes(versions)
+    if versions.edited_declaration is None and versions.manifest.declaration is not None:
+        return (
+            f"{path} is missing or empty, so the site follows its manifest; `coframe site apply` writes the file again"
+        )
+    if not changes:
+        return None
+    has_input = any(change.is_input for change in changes)
+    effect = "trains on neither version of its inputs" if has_input else "follows the stricter value of each limit"
+    return (
+        f"{path} differs from the site's manifest ({'; '.join(map(str, changes))}), so the site {effect}; "
+        "run `coframe site apply` to commit the edit, or undo it"
+    )
+
+
+def commit_manifest(directory: Path, change: Callable[[Manifest], Manifest]) -> Manifest:
+    """Like ``update_manifest``. The first call also stores the migration, which ``change`` then sees."""
+
+    def complete_and_change(manifest: Manifest) -> Manifest:
+        table = None
+        with suppress(ConfigError):  # An invalid edit does not stop a running site.
+            table = read_settings_table(directory)
+        return change(_complete_manifest(directory, manifest, table))
+
+    return update_manifest(directory, complete_and_change)
+
+
+def commit_start_settings(directory: Path, settings: SiteSettings) -> None:
+    network = None if "@" in (settings.network.proxy or "") else settings.network
+    commit_manifest(directory, lambda manifest: replace(manifest, network=network, thread_count=settings.thread_count))
+
+
+def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, terms: RoundTerms) -> DisclosurePolicy:
+    """Pin the default limits to ``terms`` unless they are pinned, and return what ``policy`` is afterwards."""
+    is_from_file = policy == load_settings(directory).disclosure
+    commit_manifest(directory, lambda manifest: replace(manifest, pins=pin_limits(manifest.pins, terms)))
+    return load_settings(directory).disclosure if is_from_file else policy
+
+
+class SettingsMonitor:
+    """Tells a daemon of an edit or a commit of its inputs and limits. It reads both versions at its creation."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory, self._versions = directory, read_settings_versions(directory)
+        self.settings = _merge_versions(self._versions)
+        self._difference = describe_unapplied_changes(directory, self._versions)
+        if self._difference is not None:
+            logger.warning("the settings are not applied", cause=self._difference)
+
+    def check_inputs(self) -> None:
+        """Raise ``ConfigError`` if ``site.toml`` and the manifest select other data."""
+        if any(change.is_input for change in list_changes(self._versions)):
+            raise ConfigError(self._difference)
+
+    def has_changed(self) -> bool:
+        """An edit or corruption that makes a version unreadable is no change."""
+        with suppress(CoframeError, OSError):
+            old, new = (
+                (item.manifest.declaration, item.manifest.apply_count, item.edited_declaration)
+                for item in (self._versions, read_settings_versions(self._directory))
+            )
+            return old != new
+        return False

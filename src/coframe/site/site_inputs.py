@@ -1,0 +1,121 @@
+"""Opens a site's logs with the inputs of its manifest, and records there what they resolved to."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from coframe.client.network_settings import SETTINGS_FILE_NAME
+from coframe.datasets import LogError, LogOptions, Logs, LogSource, MismatchError, open_logs
+from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.held_out import HeldOutSplit
+from coframe.datasets.naming import find_counterparts, format_names
+from coframe.datasets.selection import InputSelection, recover_selection
+from coframe.model.stem import Stem
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.encoding import hash_bytes
+from coframe.site.input_layout import InputLayout, hash_naming, keep_column_order
+from coframe.site.manifest import Manifest
+from coframe.site.settings import SiteSettings
+
+CACHE_DIRECTORY_NAME = ".coframe-cache"
+HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
+MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
+
+logger = structlog.get_logger()
+
+
+def create_index_cache(directory: Path, settings: SiteSettings) -> DiskCache:
+    max_size = int(MAX_INDEX_SHARE * settings.max_disk_gb * 1e9)
+    return DiskCache(directory / CACHE_DIRECTORY_NAME / "index.sqlite", max_size)
+
+
+def open_site_logs(
+    directory: Path, settings: SiteSettings, manifest: Manifest | None = None, index_cache: DiskCache | None = None
+) -> Logs:
+    """Index the logs with the keys of ``manifest``. Without any, ``LogSource`` selects the pool's cameras."""
+    if settings.data is None:
+        raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
+    manifest = manifest or Manifest()
+    layout = manifest.layout
+    return open_logs(
+        settings.data,
+        settings.logs,
+        allow_any_camera=True,
+        index_cache=index_cache or create_index_cache(directory, settings),
+        pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
+        selection=manifest.selection,
+    )
+
+
+def open_other_logs(directory: Path, settings: SiteSettings, manifest: Manifest) -> tuple[Logs, Manifest]:
+    """Open logs that are not the declared ones. Return ``manifest`` without its keys if no recording has them."""
+    try:
+        return open_site_logs(directory, settings, manifest), manifest
+    except LogError as error:
+        if manifest.selection == InputSelection():
+            raise
+        logs = open_site_logs(directory, settings)
+        logger.warning("these logs are read with other keys than the site's", cause=str(error))
+    return logs, msgspec.structs.replace(manifest, selection=InputSelection())
+
+
+def migrate_selection(directory: Path, settings: SiteSettings, manifest: Manifest, may_choose: bool) -> Manifest:
+    """Give a site of a release up to 0.4.0 the keys of the episodes that it has used, or else of its layout.
+
+    Without ``may_choose``, raises ``MismatchError`` if none of them is present to tell a bag's action topic.
+    """
+    if manifest.selection.action_keys or not len(
+        used_ids := HeldOutSplit(directory / HELD_OUT_FILE_NAME).load_known_keys()
+    ):
+        return manifest
+    groups = open_site_logs(directory, settings, manifest).groups
+    selection = recover_selection(groups, used_ids)
+    has_bags = any("bag" in group.selection.action_keys for group in groups)
+    if has_bags and manifest.layout and not (selection.action_keys or settings.logs.action or may_choose):
+        raise MismatchError(
+            f"{settings.data} has none of the episodes that the site has used, so its action topic is unknown; restore "
+            "them, or run `coframe site apply` to choose the topic of the present bags"
+        )
+    cameras = manifest.selection.cameras or selection.cameras
+    return msgspec.structs.replace(manifest, selection=msgspec.structs.replace(selection, cameras=cameras))
+
+
+def keep_action_positions(logs: Logs, stem: Stem, manifest: Manifest) -> Logs:
+    """Return ``logs`` with the manifest's order of the action columns, if the pool reads them by position."""
+    layout, hashes = manifest.layout, manifest.naming_hashes
+    if stem.inputs is not None or layout is None or hashes is None or hashes[0] != hash_naming(logs.options, layout)[0]:
+        return logs
+    actions, expected = logs.actions, layout.actions.used_names
+    names = tuple(dict.fromkeys(filter(None, find_counterparts(expected, actions.names))))
+    if len(names) == len(expected) and set(names) in (set(actions.names), set(actions.stored_order)):
+        return replace(logs, actions=actions._replace(names=names, stored_order=actions.stored_order and names))
+    if logs.required_selection.action_keys:
+        raise MismatchError(
+            f"{logs.path} has the action columns {format_names(actions.names)}, expected the site's "
+            f"{format_names(expected)}; set `rename`, or run `coframe site apply --reset-inputs`"
+        )
+    return logs
+
+
+def hash_match(options: LogOptions, stem: Stem) -> str:
+    return hash_bytes(msgspec.json.encode((options, stem.inputs, stem.action_width, stem.frame_stride)))
+
+
+def record_inputs(manifest: Manifest, source: LogSource, options: LogOptions, stem: Stem | None) -> Manifest:
+    """Return ``manifest`` with the keys and the layout of ``source``. ``stem`` is None unless a daemon has run."""
+    stored, selection, layout = manifest.selection, source.logs.selection, InputLayout.from_source(source)
+    if options.camera is None and stored.cameras:
+        selection = msgspec.structs.replace(selection, cameras=stored.cameras)
+    if options.action is None:  # The recordings of a format can all be absent.
+        selection = msgspec.structs.replace(selection, action_keys=selection.action_keys | stored.action_keys)
+    if manifest.layout is not None and manifest.naming_hashes is not None:
+        layout = keep_column_order(manifest.layout, manifest.naming_hashes, options, layout)
+    return msgspec.structs.replace(
+        manifest,
+        selection=selection,
+        layout=layout,
+        naming_hashes=hash_naming(options, layout),
+        match_hash=None if stem is None else hash_match(options, stem),
+    )
