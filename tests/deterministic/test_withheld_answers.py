@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from coframe.node.api import application
-from coframe.protocol.encoding import RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.standings import FIRST_SUSPENSION_ROUNDS, ROUND_TIMEOUT_ALLOWANCE
@@ -27,7 +27,7 @@ WITHHELD_ANSWER = bytes(ANSWER_SIZE)
 ROUND_COUNT = ROUND_TIMEOUT_ALLOWANCE + 2  # The first timeout after the allowance is excused as a first offense.
 
 
-def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch, version: RoundVersion) -> list[RoundReport]:
+def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch) -> list[RoundReport]:
     """The forger starts its load in each round after an honest site has its verdict."""
     world, record_caller, create_exchange = (
         World(0, node_count=3),
@@ -84,14 +84,14 @@ def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch, version: RoundVersion
 
     monkeypatch.setattr(application, "record_caller", process_request_slowly)
     monkeypatch.setattr(SiteSession, "_create_exchange", create_stalled_exchange)
-    scenario = Scenario("", len(world.nodes), 1, version, POLICY, (Behavior.SILENT, Behavior.HONEST), (), 0.1)
+    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.SILENT, Behavior.HONEST), (), 0.1)
     if (violation := run_scenario(world, scenario, run_rounds).violation) is not None:
         raise violation
     return reports
 
 
 def test_site_that_overloads_the_api_workers_is_suspended_for_its_withheld_answers(monkeypatch):
-    reports = run_overloaded_rounds(monkeypatch, 4)
+    reports = run_overloaded_rounds(monkeypatch)
     reasons = [
         [item.verdict.refusal and item.verdict.refusal.reason for item in report.submissions] for report in reports
     ]
