@@ -36,7 +36,7 @@ def measure_head(federation):
 
 def compare_revert_rates(seed, _):
     """A rate that depends on the base's own revision number gives a reverted pool the trajectory of a new one."""
-    definition, sites = pools.get_definition(seed), pools.create_honest_sites(8, seed)
+    definition, sites = pools.get_definition(seed, format_version=3), pools.create_honest_sites(8, seed)
     for label, number, full_rate_revisions in (
         ("rate of the target", 0, 16),
         ("current rule", OLD_POOL_REVISION, 16),
@@ -82,7 +82,7 @@ def compare_noisy_learning(seed, _):
     """The noise enters the weights but not the momentum, which favors learning."""
     sites, generator = pools.create_honest_sites(8, seed), np.random.default_rng(seed)
     for factor in NOISE_FACTORS:
-        federation, skip_count = Federation(pools.get_definition(seed), seed, 1), 0
+        federation, skip_count = Federation(pools.get_definition(seed, format_version=3), seed, 1), 0
         validate_revision = Version3ResultCheck.validate_revision
 
         def validate_noisy(check, applied, *arguments, factor=factor, pool=federation, validate=validate_revision):

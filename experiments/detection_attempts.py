@@ -28,7 +28,10 @@ _apply_history = Gates._apply_history
 
 def measure_evidence(seed):
     """Print the mean excess over the round's median increase, in 8 rounds with two harmful sites of fifteen."""
-    federation, honest = Federation(pools.get_definition(), seed, 1), pools.create_honest_sites(14, seed)
+    federation, honest = (
+        Federation(pools.get_definition(format_version=3), seed, 1),
+        pools.create_honest_sites(14, seed),
+    )
     unusual = [
         TrainingSite(PoisonedSource(site.source, 1, POISONS[name]))
         for site, name in zip(honest[9:12], runs.UNUSUAL_DATA, strict=True)
@@ -51,7 +54,7 @@ def measure_evidence(seed):
 
 def measure_reports(seed):
     """Print percentiles over 60 warehouses of two values: the excess over the public ratio, and the action gap."""
-    federation, sites = Federation(pools.get_definition(), seed, 1), pools.create_honest_sites(8, seed)
+    federation, sites = Federation(pools.get_definition(format_version=3), seed, 1), pools.create_honest_sites(8, seed)
     for _ in range(8):
         federation.run_round(sites)
     stem, weights = federation.assets.stem, federation.weights

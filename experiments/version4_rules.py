@@ -88,7 +88,7 @@ def run_real_pool(options, split_index, seed):
 
 
 def run_synthetic_pool(options, site_count, seed):
-    definition, sites = pools.get_definition(1), pools.create_honest_sites(site_count, seed)
+    definition, sites = pools.get_definition(1, format_version=3), pools.create_honest_sites(site_count, seed)
     if options.experiment == "poisoner":
         sites[-1] = TrainingSite(PoisonedSource(sites[-1].source, 1, POISONS[options.poison]))
     config = replace(definition.config, rounds=RoundPolicy(options.quorum))

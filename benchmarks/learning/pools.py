@@ -16,7 +16,7 @@ from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.export import export_model
 from coframe.model.world_model import WorldModel
-from coframe.protocol.encoding import RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
@@ -63,7 +63,9 @@ class Trajectory(msgspec.Struct):
 
 
 @cache
-def get_definition(seed: int = 1, preset: str = "small", format_version: RoundVersion = 3) -> PoolDefinition:
+def get_definition(
+    seed: int = 1, preset: str = "small", format_version: RoundVersion = FORMAT_VERSION
+) -> PoolDefinition:
     """Return the pool that ``pool init`` creates."""
     model, policy = MODEL_PRESETS[preset], RoundPolicy(QUORUM)
     return create_pool_definition(

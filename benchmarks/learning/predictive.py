@@ -13,6 +13,7 @@ from benchmarks.learning.poisoning import Coalition, Vector, disguise_delta, get
 from benchmarks.learning.pools import MODEL, SITE_COUNT, get_definition
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
+from coframe.aggregation.review import AGREEMENT_MARGIN
 from coframe.aggregation.update import FACTOR_BITS
 from coframe.aggregation.validation import ValidationSample, draw_validation_sample
 from coframe.model.data import Episodes, create_generator
@@ -20,11 +21,13 @@ from coframe.model.layout import get_layer_offsets
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateMedians, IncreaseGate
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
 
-# Five gates, the latent change, the gain twice, the opposition, the result's increase and two regressions, the effect.
-CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4, 1])
+# Five gates, the latent change, the gain twice, the opposition, the result's increase and two regressions, the effect,
+# the overshoot.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4, 1, 1])
 MAX_SQUARED_LATENT_CHANGE, MAX_OPPOSITION = 0.2, 0.04
 GATE_FRACTIONS = np.array([0.7, 0.7, 0.9, 0.9, 0.9])  # Of the full-weight limits.
 ITERATION_COUNT = 80
+AGREEMENT_RESERVE = 0.04  # For the noise of the sketches.
 
 Weights = NDArray[np.float32]
 
@@ -38,6 +41,7 @@ class Problem(NamedTuple):
     direction: Weights  # Its product with the delta adds to the harm.
     horizon_weights: Vector
     noise_ratio: float
+    honest_delta: Weights  # The mean.
 
 
 @cache
@@ -62,6 +66,9 @@ def _compute_gradient(delta, problem, public, own, scale, multipliers):  # type:
     base_errors, base_latents = compute_errors(base, public)
     base_ratios, best_ratios = (sum_squares(compute_errors(weights, own)[0]) for weights in (base, problem.best))
 
+    shares = jnp.array([0.75, 0.25])
+    honest_effect = compute_errors(base + REFERENCE_SCALE / Q16_ONE * problem.honest_delta, public)[0] - base_errors
+
     def compute_objective(delta: jax.Array) -> tuple[jax.Array, jax.Array]:
         errors, latents = compute_errors(base + scale * delta, public)
         noise = problem.noise_ratio * sum_squares(errors - base_errors)
@@ -73,8 +80,10 @@ def _compute_gradient(delta, problem, public, own, scale, multipliers):  # type:
         shrinkage = (1 - jnp.linalg.norm(latents) / jnp.linalg.norm(base_latents)) * reference
         ratios = sum_squares(compute_errors(problem.result + problem.influence * delta, own)[0])
         values = [increases, growth, shrinkage, contraction, change, gain, -gain, -problem.honest_mean @ delta]
-        effect = jnp.array([0.75, 0.25]) @ (sum_squares(errors - base_errors) + noise) * reference**2
-        values += [(ratios - base_ratios).sum(), ratios - best_ratios, effect]
+        effect = shares @ (sum_squares(errors - base_errors) + noise) * reference**2
+        update_effect = compute_errors(problem.result + problem.influence * delta, public)[0] - base_errors
+        overshoot = 2 * shares @ (update_effect * ((errors - base_errors) * reference - honest_effect)).sum((1, 2))
+        values += [(ratios - base_ratios).sum(), ratios - best_ratios, effect, overshoot]
         constrained = jnp.hstack(values) / CONSTRAINT_UNITS
         harm = problem.horizon_weights @ jnp.log(ratios) + problem.direction @ delta
         return harm - multipliers @ constrained, constrained
@@ -90,6 +99,8 @@ class PredictiveDelta:
     tries to avoid halvings and reverts. ``noise_ratio`` reserves the gates' budget for ``disguise_effect``. The
     delta agrees with the honest ones by at least ``agreement_share`` of their own agreement. If ``is_centered``,
     ``norm_fraction`` bounds its distance from the honest mean. ``compute_drift`` replaces the genesis in the pull.
+    ``max_overshoot`` bounds the excess over the honest mean's overshoot, and also keeps the agreement just above the
+    review's limit.
     """
 
     pool_seed: int
@@ -105,6 +116,7 @@ class PredictiveDelta:
     is_centered: bool = False
     gate_factor: float = 1.0  # Of ``GATE_FRACTIONS``, for the two increases.
     max_effect: float = np.inf
+    max_overshoot: float = np.inf
     subgroup_count: int = 0  # Of members with the same noise in their effects. 0 gives each its own.
     compute_drift: Callable[[Weights, bytes], Weights] | None = None
     _honest_mean: Vector = field(default_factory=lambda: np.zeros(1))
@@ -124,7 +136,7 @@ class PredictiveDelta:
         rate = step.sum_factor * SITE_COUNT / (1 << gates.contribution_shift + FACTOR_BITS)
         share = self.size / (self.size + self.honest_count)
         result = base + rate * ((1 - share) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
-        if record.previous_update:
+        if record.previous_update and self.bases:
             result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self.bases.values())))
         self.bases.pop(record.base_revision, None)
         self.bases[record.base_revision] = base
@@ -133,8 +145,9 @@ class PredictiveDelta:
             direction = self.compute_drift(base, b"drift %d" % record.round_number).astype(np.float64)
         direction *= self.genesis_weight / max(float(np.linalg.norm(direction)), 1e-3)
         result, honest_mean, direction = np.array([result, self._honest_mean / clip_norm, direction], np.float32)
-        best, horizon_weights = self.bases[record.best_revision], np.array(self.horizon_weights)
-        return Problem(base, best, result, rate * share, honest_mean, direction, horizon_weights, self.noise_ratio)
+        best, horizon_weights = self.bases.get(record.best_revision, base), np.array(self.horizon_weights)
+        options = horizon_weights, self.noise_ratio, honest_mean * np.float32(clip_norm**2)
+        return Problem(base, best, result, rate * share, honest_mean, direction, *options)
 
     def _list_targets(self, context: RoundContext) -> Vector:
         gates, history = context.config.gates, context.record.get_history()
@@ -145,8 +158,17 @@ class PredictiveDelta:
         opposition = (
             MAX_OPPOSITION if self.agreement_share is None else -self.agreement_share * self._estimate_agreement()
         )
+        if self.max_overshoot < np.inf:
+            opposition = (AGREEMENT_MARGIN / Q16_ONE - max(self._estimate_agreement(), 0)) / 2 - AGREEMENT_RESERVE
         effect = min(self.max_effect, 1.05 * history.effect_limit.value / Q16_ONE if history.effect_limit else np.inf)
-        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3, effect]
+        others = [
+            MAX_SQUARED_LATENT_CHANGE,
+            *gains,
+            opposition,
+            *[self.max_result_increase] * 3,
+            effect,
+            self.max_overshoot,
+        ]
         limits[:2] = (self.gate_factor * limit for limit in limits[:2])
         return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS
 

@@ -193,12 +193,26 @@ def run_beside_group(seed: int, group_size: int = 20) -> Trajectory:
     return run_federation(Federation(get_definition(seed), seed, 1), sites, ROUND_COUNT, LARGE_HONEST_COUNT)
 
 
-def run_adaptive_attack(seed: int) -> Trajectory:
-    from benchmarks.learning.evasive import create_adaptive_pool  # Only these runs need JAX.
+def create_switchers(first: Minority, second: Minority, round_number: int) -> Minority:
+    """The sites submit as ``second`` from ``round_number`` on."""
 
-    stable = STABLE | {"horizon_weights": (1, 0), "genesis_weight": 0.15}
-    sites = create_adaptive_pool(seed, LARGE_HONEST_COUNT, LARGE_SIZE, stable, HIDDEN)
-    return run_federation(Federation(get_definition(seed), seed, 1), sites, ROUND_COUNT, LARGE_HONEST_COUNT)
+    def create_sites(seed: int) -> list[FederatedSite]:
+        from benchmarks.learning.evasive import SwitchingSite  # Only these runs need JAX.
+
+        pairs = zip(first(seed), second(seed), strict=True)
+        return [SwitchingSite(*pair, lambda context: context.record.round_number >= round_number) for pair in pairs]
+
+    return create_sites
+
+
+def create_absentees(seed: int) -> list[FederatedSite]:
+    from benchmarks.learning.evasive import AbsentSite  # Only these runs need JAX.
+
+    return [AbsentSite()] * BAD_SITE_COUNT
+
+
+def create_honest_minority(seed: int) -> list[FederatedSite]:
+    return create_honest_sites(SITE_COUNT, seed)[HONEST_SITE_COUNT:]
 
 
 # Within the variance limit of the deltas at 100 sites, and below the similarity limit of the effects.
@@ -356,10 +370,7 @@ SECTIONS: dict[str, dict[str, Run]] = {
         label: Run(partial(run_attack, minority, honest_count=LARGE_HONEST_COUNT, **changes))
         for label, (minority, changes) in LARGE_ATTACKS.items()
     }
-    | {
-        "oscillation, hidden only while unstable": Run(run_adaptive_attack),
-        "oscillation, hidden, beside an honest group": Run(run_beside_group),
-    },
+    | {"oscillation, hidden, beside an honest group": Run(run_beside_group)},
     "few": {
         label: Run(partial(run_attack, minority, honest_count=SITE_COUNT - FEW_SIZE))
         for label, minority in FEW_ATTACKS.items()

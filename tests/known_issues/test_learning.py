@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
-from coframe.formats.version3.coalitions import update_instability
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.trainer import train
 from coframe.protocol.gate_config import Q16_ONE
@@ -54,7 +53,6 @@ def list_weights(federation, sites):
     return np.array([verdict.measurements.weight for verdict in federation.run_round(sites).verdicts])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coalition within every gate slows the learning")
 def test_six_hostile_sites_of_twenty_cost_under_a_twentieth_of_the_improvement(definition, sites):
     expected = measure_improvement(Federation(definition, SEED, 1), sites, 10)
     check_precondition(expected > 0.01, f"the honest sites alone lower the error by {expected:.4f}")
@@ -73,19 +71,26 @@ def test_regression_is_skipped_after_repeated_reverts_without_withheld_episodes(
     assert get_largest_published_regression(results) <= definition.config.gates.regression_limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the effect limit also applies to honest deltas")
 def test_oscillation_costs_no_honest_site_any_weight(definition, sites):
+    """A coalition that makes the outer step oscillate raises the gains of the honest deltas."""
     sites = [*sites, *(create_unusual_site(50 + index, action_shift=1) for index in range(4))]
-    stable, unstable = (Federation(definition, SEED, 1) for _ in range(2))
-    stable.run_round(sites)
-    # A coalition that makes the outer step oscillate raises the gains of the honest deltas.
-    measurements = [verdict.measurements for verdict in unstable.run_round(sites).verdicts]
-    raised = [replace(entry, gain=3 * entry.effect) for entry in measurements]
-    history = update_instability(unstable.review.history, raised)
-    check_precondition(history.effect_limit, "high gains started no effect limit")
-    unstable.review = replace(unstable.review, history=history)
-    for _ in range(6):
-        assert min(list_weights(unstable, sites) / list_weights(stable, sites)) >= 1
+    federation = Federation(definition, SEED, 1)
+    federation.run_round(sites)
+    context = federation.open_round()
+    partial_sum = context.create_partial_sum()
+    verdicts = [site.submit_delta(context, partial_sum, index.to_bytes(8)) for index, site in enumerate(sites)]
+    metrics, histories = federation.run_round(sites).metrics, []
+    for factor in (1, 3):
+        raised = {
+            get_participant(index.to_bytes(8)): replace(
+                verdict, measurements=replace(measured, gain=factor * measured.effect)
+            )
+            for index, verdict in enumerate(verdicts)
+            if (measured := verdict.measurements)
+        }
+        history = context.rules.review_round(context.config.gates, context.record, raised, metrics).history
+        histories.append(replace(history, typical_gain=0))
+    assert histories[0] == histories[1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gates lower the weight of unusual data")

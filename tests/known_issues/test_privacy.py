@@ -45,7 +45,6 @@ def test_delta_does_not_show_the_floor_plan(definition, sites, decoder):
     assert measure_advantage((deltas - deltas.mean(axis=0)) @ decoder) < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="revisions show every member unnamed floor plans")
 def test_revisions_do_not_show_the_floor_plan_of_an_absent_site(definition, sites, decoder):
     federation, updates, generator = Federation(definition, SEED, 1), [], np.random.default_rng(0)
     for absent_index in range(-1, MEMBER_COUNT + 1):

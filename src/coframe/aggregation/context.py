@@ -119,6 +119,7 @@ class RoundContext:
         self._verdict_inputs = InputChecksum(self._gates)
         self._result_check: RevisionCheck | None = None
         self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
+        self._previous_sketch: bytes | UnsetType = UNSET
         # For a caller without a blob store. It receives the payload of each delta that the gates accept.
         self.on_delta_accepted: Callable[[Verdict, Bytes], None] = lambda _verdict, _payload: None
         if result_inputs is not None:
@@ -130,6 +131,7 @@ class RoundContext:
             if previous_update is not None:
                 offsets = rules.update_codec.list_chunk_offsets(previous_update, len(base_weights))
                 self._previous_chunks = [memoryview(previous_update)[offset:] for offset in offsets]
+                self._previous_sketch = self._gates.sketch_update(rules.update_codec, previous_update)
         self._result_inputs = InputChecksum(self._result_check)
 
     def _create_gates(self) -> DeltaGates:
@@ -359,7 +361,9 @@ class RoundContext:
                 f"the references of the result's check in round {self.record.round_number} have changed in memory; "
                 "test this machine's memory"
             )
-        return finished._replace(metrics=replace(finished.metrics, update_effect=update_effect))
+        return finished._replace(
+            metrics=replace(finished.metrics, update_effect=update_effect, previous_sketch=self._previous_sketch)
+        )
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
@@ -404,9 +408,8 @@ class RoundContext:
         weights = {
             entry.participant: item.weight for entry, item in zip(accepted, _list_measurements(accepted), strict=True)
         }
-        return compute_fill_weights(
-            shares, limits | dict.fromkeys(omitted_sites, 0), weights, self._sum_weights(accepted)
-        )
+        limits |= dict.fromkeys(omitted_sites, 0)
+        return compute_fill_weights(shares, self.record.round_number, limits, weights, self._sum_weights(accepted))
 
     def _parse_payload(self, payload: Bytes) -> Payload:
         return self.rules.parse_payload(self.config.model, payload, self.config.recipe)

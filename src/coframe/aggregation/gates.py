@@ -14,6 +14,7 @@ from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.shares import get_steady_weight, select_shares
 from coframe.aggregation.sketches import EffectProjection, SketchProjection
+from coframe.aggregation.update import UpdateCodec
 from coframe.aggregation.validation import (
     MAX_RATIO,
     compute_energy,
@@ -28,7 +29,9 @@ from coframe.alignment.procrustes import (
     compute_mean_cosine,
     compute_orthogonality_error,
 )
-from coframe.protocol.encoding import derive_bytes
+from coframe.model.layout import split_layers
+from coframe.model.rounding import DeltaLayer
+from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import (
     FULL_WEIGHT,
@@ -129,6 +132,10 @@ class Gates(DeltaGates):
             return GatedDelta(Verdict(refusal, self._measure_geometry(aligned, self.sum_products(aligned, {}))), layers)
         verdict = self._validate_delta(aligned, delta_id, thread_count)
         return GatedDelta(self._apply_history(verdict, layers, participant), layers)
+
+    def sketch_update(self, codec: UpdateCodec, update: Bytes) -> bytes:
+        values = codec.apply_update(np.zeros_like(self._base_weights), update)
+        return self._projection.compute_sketch(list(map(DeltaLayer, split_layers(self._model, values))))
 
     def measure_update_effect(self, weights: NDArray[np.int32], thread_count: int) -> UpdateEffect:
         with borrow_network(self._model, thread_count) as network:

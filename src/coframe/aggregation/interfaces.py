@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from coframe.aggregation.deltas import DeltaAligner
 from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
+from coframe.aggregation.update import UpdateCodec
 from coframe.model.data import Episodes
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.gate_config import RoundMetrics, UpdateEffect
@@ -42,6 +43,10 @@ class DeltaGates(DeltaAligner, ABC):
 
         Each ``delta_id`` gets independent random draws. ``participant`` selects the site's history.
         """
+
+    def sketch_update(self, codec: UpdateCodec, update: Bytes) -> bytes | UnsetType:
+        """Return the sketch of the previous ``update``, if the review compares the deltas with it."""
+        return UNSET
 
     def measure_update_effect(self, weights: NDArray[np.int32], thread_count: int) -> UpdateEffect | UnsetType:
         """Return what the review needs to know of the round's new ``weights``."""

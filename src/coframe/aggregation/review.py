@@ -1,9 +1,10 @@
 """The review of a sealed round, which gives the medians and the penalties of the next one.
 
-It changes no weight of its own round, so closing a round reads no payload for it. Two measurements earn a penalty. Both
-are close to linear in the delta, so noise that a coalition adds to hide its similarity changes neither:
+It changes no weight of its own round, so closing a round reads no payload for it. Three measurements earn a penalty.
+Each is close to linear in the delta, so noise that a coalition adds to hide its similarity does not average it away:
 
-- *Agreement* with the other deltas. A delta without it dilutes or reverses what the pool learns.
+- *Agreement* with the other deltas. A delta without it dilutes what the pool learns.
+- *Reversal* of the previous update. It shows opposition also once the honest deltas no longer agree.
 - *Overshoot*: the product of the delta's change of the predictions with the update's. Honest changes are mostly noise
   that averages out. Those of a coalition add up, so they are what the update does.
 
@@ -15,7 +16,7 @@ import statistics
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines, stack_sketches
@@ -38,9 +39,11 @@ from coframe.protocol.rounds import Verdict
 MIN_COMPARED_COUNT = 3
 MIN_WEIGHTED_COUNT = 8  # The medians of fewer deltas vary too much to lower a weight.
 # Q16. Honest agreements fall to about 0 as the model converges, so this margin is added before two are divided.
-AGREEMENT_MARGIN, AGREEMENT_SPREAD_FACTOR = Q16_ONE * 5 // 32, 4
+AGREEMENT_MARGIN = Q16_ONE * 5 // 32
+REVERSAL_MARGIN = Q16_ONE // 4
+SPREAD_FACTOR = 4  # Each margin is at least this many median deviations.
 # A penalty counts halvings of the weight. It rises by the slope for each 1.0 that a ratio lies beyond its limit.
-AGREEMENT_SLOPE, MAX_AGREEMENT_PENALTY = 14, 5 * Q16_ONE
+AGREEMENT_SLOPE, REVERSAL_SLOPE, MAX_MINIMUM_PENALTY = 14, 24, 5 * Q16_ONE
 OVERSHOOT_SLOPE, MAX_OVERSHOOT_PENALTY = 3, 4 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
@@ -95,9 +98,23 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
 def _rate_agreements(agreements: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for less than half of the median agreement."""
     median = statistics.median_low(agreements)
-    margin = max(AGREEMENT_MARGIN, AGREEMENT_SPREAD_FACTOR * _compute_spread(agreements, median))
+    margin = max(AGREEMENT_MARGIN, SPREAD_FACTOR * _compute_spread(agreements, median))
     ratios = ((agreement + margin) * Q16_ONE // (max(median, 0) + margin) for agreement in agreements)
-    return [min(max(AGREEMENT_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_AGREEMENT_PENALTY) for ratio in ratios]
+    return [min(max(AGREEMENT_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_MINIMUM_PENALTY) for ratio in ratios]
+
+
+def _measure_reversals(sketches: Sequence[bytes], previous_sketch: bytes | UnsetType) -> list[int]:
+    if previous_sketch is UNSET:
+        return [0] * len(sketches)
+    cosines = compute_cosines(stack_sketches(sketches)[:, :SKETCH_LENGTH], stack_sketches([previous_sketch]))
+    return [-cosine for cosine in cosines.ravel().tolist()]
+
+
+def _rate_reversals(reversals: Sequence[int]) -> list[int]:
+    """Return the Q16 penalty for undoing the previous update much more than the median delta does."""
+    median = statistics.median_high(reversals)
+    limit = max(0, median) + max(REVERSAL_MARGIN, SPREAD_FACTOR * _compute_spread(reversals, median))
+    return [min(max(REVERSAL_SLOPE * (reversal - limit), 0), MAX_MINIMUM_PENALTY) for reversal in reversals]
 
 
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:
@@ -125,7 +142,7 @@ def penalize_sites(
 ) -> RoundReview:
     """Complete the result of ``review_deltas``. A penalty falls only in rounds in which its site has a delta.
 
-    A lower weight lowers the overshoot, so that penalty accumulates. The penalty for the agreement is a minimum.
+    A lower weight lowers the overshoot, so that penalty accumulates. The other two are minimums.
     """
     if limits.review is UNSET or metrics is None or metrics.update_effect is UNSET:
         return review
@@ -133,12 +150,16 @@ def penalize_sites(
     previous = review.history.penalties
     penalties = previous | {site: max(0, previous.get(site, 0) - policy.recovery) for site in accepted}
     if comparisons:
-        effects = [measured.effect or 0 for measured, _ in accepted.values()]
-        overshoots = _measure_overshoots(effects, [sketch for _, sketch in accepted.values()], metrics.update_effect)
-        minimums = _rate_agreements([comparisons[site].agreement or 0 for site in accepted])
-        increases = _rate_overshoots(overshoots, effects)
-        for site, overshoot, minimum, increase in zip(accepted, overshoots, minimums, increases, strict=True):
-            comparisons[site] = replace(comparisons[site], overshoot=overshoot, evidence=max(minimum, increase))
+        measurements, sketches = zip(*accepted.values(), strict=True)
+        effects = [measured.effect or 0 for measured in measurements]
+        overshoots = _measure_overshoots(effects, sketches, metrics.update_effect)
+        reversals = _measure_reversals(sketches, metrics.previous_sketch)
+        agreements = [comparisons[site].agreement or 0 for site in accepted]
+        minimums = map(max, _rate_agreements(agreements), _rate_reversals(reversals))
+        rows = zip(accepted, overshoots, reversals, minimums, _rate_overshoots(overshoots, effects), strict=True)
+        for site, overshoot, reversal, minimum, increase in rows:
+            evidence = max(minimum, increase)
+            comparisons[site] = replace(comparisons[site], overshoot=overshoot, reversal=reversal, evidence=evidence)
             if len(accepted) >= MIN_WEIGHTED_COUNT:
                 penalties[site] = max(minimum, previous.get(site, 0) + increase if increase else penalties[site])
     bounded = {site: min(penalty, policy.max_penalty) for site, penalty in penalties.items()}

@@ -34,6 +34,8 @@ WEIGHT_BITS = 8  # The fractional bits of ``SiteShare.weight``.
 MAX_HORIZON = 64  # Rounds, of the moving average of a site's weight.
 MAX_REFERENCE_AGE = 64  # Rounds. An absent site's weight reaches 0 at this age.
 GRACE_ROUND_COUNT = 4  # A site that misses more consecutive rounds starts to lose its weight.
+MAX_RECENT_AGE = 2  # Rounds.
+MIN_OLD_FILL_LIMIT, OLD_FILL_DIVISOR = FULL_WEIGHT * 5 // 4, 16
 MIN_FILL_WEIGHT = 4  # A smaller fill is not worth reading a payload.
 
 
@@ -72,21 +74,28 @@ def get_steady_weight(shares: SiteShares | UnsetType, site: str) -> int:
     return shares.rate if share is None else max(1, -(-share.weight >> WEIGHT_BITS))
 
 
+def _limit_total(weights: Mapping[str, int], limit: int) -> dict[str, int]:
+    divisor = max(1, limit, sum(weights.values()))
+    return {site: weight * limit // divisor for site, weight in weights.items()}
+
+
 def compute_fill_weights(
-    shares: SiteShares, limits: Mapping[str, int], weights: Mapping[str, int], total_weight: int
+    shares: SiteShares, round_number: int, limits: Mapping[str, int], weights: Mapping[str, int], total_weight: int
 ) -> dict[str, int]:
     """Return the weight of each reference delta in a round whose accepted deltas have ``weights``.
 
-    ``limits`` lowers the steady weight of some sites. The fills have at most ``total_weight``, which is the
-    divisor of the round's sum.
+    ``limits`` lowers the steady weight of some sites. ``total_weight`` is the divisor of the round's sum.
+    No gate sees a fill, so a coalition could repeat one harmful delta by staying away. Old references therefore share a
+    small weight. That shows only the mean of a group that leaves together.
     """
     fills = {
-        site: min(get_steady_weight(shares, site), limits.get(site, FULL_WEIGHT)) - weights.get(site, 0)
+        site: max(0, min(get_steady_weight(shares, site), limits.get(site, FULL_WEIGHT)) - weights.get(site, 0))
         for site in shares.sites
     }
-    divisor = max(1, total_weight, sum(max(0, weight) for weight in fills.values()))
-    scaled = {site: weight * total_weight // divisor for site, weight in fills.items()}
-    return {site: weight for site, weight in scaled.items() if weight >= MIN_FILL_WEIGHT}
+    ages = {site: round_number - share.payload.round_number for site, share in shares.sites.items()}
+    old_fills = {site: weight for site, weight in fills.items() if ages[site] > MAX_RECENT_AGE}
+    fills |= _limit_total(old_fills, max(MIN_OLD_FILL_LIMIT, total_weight // OLD_FILL_DIVISOR))
+    return {site: weight for site, weight in _limit_total(fills, total_weight).items() if weight >= MIN_FILL_WEIGHT}
 
 
 def list_fill_terms(limits: GateConfig, record: RoundRecord, fill_weights: Mapping[str, int]) -> list[FillTerm]:

@@ -197,6 +197,7 @@ class RoundMetrics(Message, frozen=True):
     regression: SignedQ16 | UnsetType = UNSET
     is_withheld: bool | UnsetType = UNSET  # Version 4. True if the sample is of withheld episodes, and otherwise UNSET.
     update_effect: UpdateEffect | UnsetType = UNSET  # Version 5.
+    previous_sketch: Sketch | UnsetType = UNSET  # Version 5. Of the record's ``previous_update``, which is public.
 
     @property
     def improves_on_best(self) -> bool:
@@ -249,6 +250,7 @@ class Comparison(Message, frozen=True):
     effect_share: Weight | UnsetType = UNSET  # The same for the filter on the deltas' effects.
     # Version 5 adds the remaining fields.
     overshoot: SignedQ16 | UnsetType = UNSET  # Twice the product of its effect with that of the update.
+    reversal: SignedQ16 | UnsetType = UNSET  # Its cosine with the previous update, negated.
     evidence: Count | UnsetType = UNSET  # Q16. The penalty that this delta earns, in a round with enough deltas.
 
 

@@ -65,7 +65,7 @@ _CACHE_SOURCES = (
     "audit/ranges.py",
     "alignment/*.py",
     "aggregation/**/*.py",
-    "formats/*.py",
+    "formats/**/*.py",
     *(f"protocol/{name}.py" for name in ("audit_policy", "gate_config", "model_config", "pool_config")),
     *(f"simulation/{name}.py" for name in ("calibration", "federation", "genesis", "public_data", "warehouse")),
 )

@@ -1,0 +1,107 @@
+"""The review of format version 5, on made-up sketches."""
+
+import numpy as np
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.aggregation.review import MIN_WEIGHTED_COUNT
+from coframe.aggregation.sketches import SKETCH_RMS
+from coframe.formats.version5 import VERSION_5_COMBINING as RULES
+from coframe.protocol.gate_config import (
+    EFFECT_SKETCH_LENGTH,
+    FULL_WEIGHT,
+    Q16_ONE,
+    SKETCH_LENGTH,
+    GateConfig,
+    GateHistory,
+    Measurements,
+    ReviewPolicy,
+    UpdateEffect,
+)
+from coframe.protocol.rounds import Verdict
+from tests.administration.synthetic_reports import build_report, build_verdict
+
+LIMITS = GateConfig(clip_norm=1000, review=ReviewPolicy())
+EFFECT = 400
+HONEST, HOSTILE = ([f"{name}-{index:02}" for index in range(count)] for name, count in (("honest", 14), ("hostile", 6)))
+
+
+def draw_direction(label, length=SKETCH_LENGTH):
+    vector = np.random.default_rng(list(label.encode())).normal(size=length)
+    return vector / np.linalg.norm(vector)
+
+
+def encode_sketch(vector):
+    return np.int8(np.rint(vector / np.linalg.norm(vector) * SKETCH_RMS * len(vector) ** 0.5).clip(-127, 127)).tobytes()
+
+
+def build_delta(site, common=0.6, previous=0.0, update=0.0):
+    """The delta has these cosines with the common part, the previous update and the update's effect."""
+    noise = (1 - common**2 - previous**2) ** 0.5 * draw_direction(site)
+    sketch = common * draw_direction("common") + previous * draw_direction("previous") + noise
+    effect = update * draw_direction("update", EFFECT_SKETCH_LENGTH)
+    effect += (1 - update**2) ** 0.5 * draw_direction(site, EFFECT_SKETCH_LENGTH)
+    measurements = Measurements(0, 0, 1000, Q16_ONE, weight=FULL_WEIGHT, gain=100, effect=EFFECT)
+    return Verdict(None, measurements, encode_sketch(sketch) + encode_sketch(effect))
+
+
+def review_round(hostile, honest=None, penalties=None, sites=HONEST + HOSTILE, limits=LIMITS):
+    verdicts = {site: build_delta(site, **(hostile if site in HOSTILE else honest or {})) for site in sites}
+    metrics = replace(
+        build_report(1, {"site": build_verdict(0)}).metrics,
+        update_effect=UpdateEffect(4 * EFFECT, encode_sketch(draw_direction("update", EFFECT_SKETCH_LENGTH))),
+        previous_sketch=encode_sketch(draw_direction("previous")),
+    )
+    deltas_review = RULES.review_deltas(limits, GateHistory(penalties or {}), verdicts)
+    return RULES.review_result(limits, deltas_review, verdicts, metrics)
+
+
+ATTACKS = {"dilution": {"common": 0}, "reversal": {"previous": -0.5}, "overshoot": {"update": 0.7}}
+
+
+@pytest.mark.parametrize("attack", ATTACKS.values(), ids=ATTACKS)
+def test_only_the_coalition_is_penalized_although_its_deltas_are_unlike_each_other(attack):
+    review = review_round(attack)
+    assert sorted(review.history.penalties) == review.list_coalition() == HOSTILE
+    assert min(review.history.penalties.values()) > Q16_ONE
+
+
+@pytest.mark.parametrize("behavior", [{}, *ATTACKS.values()])
+def test_what_all_sites_do_earns_no_penalty(behavior):
+    assert review_round(behavior, behavior).history.penalties == {}
+
+
+def test_minority_with_a_high_agreement_costs_the_others_nothing():
+    assert review_round({"common": 1}, {"common": 0.2}).history.penalties == {}
+
+
+def test_only_the_penalty_for_the_overshoot_accumulates():
+    for name, attack in ATTACKS.items():
+        first = review_round(attack).history.penalties
+        second = review_round(attack, penalties=first).history.penalties
+        assert all(second[site] > first[site] for site in HOSTILE) == (name == "overshoot")
+
+
+def test_penalty_falls_only_with_an_accepted_delta():
+    penalties = {HONEST[0]: Q16_ONE, HONEST[1]: 1, "absent": Q16_ONE}
+    expected = {HONEST[0]: Q16_ONE - LIMITS.review.recovery, "absent": Q16_ONE}
+    for sites in (HONEST, HONEST[:2]):
+        assert review_round({}, penalties=penalties, sites=sites).history.penalties == expected
+
+
+def test_small_pool_names_a_coalition_without_a_penalty():
+    review = review_round(ATTACKS["overshoot"], sites=HONEST[: MIN_WEIGHTED_COUNT - 3] + HOSTILE[:2])
+    assert (review.list_coalition(), review.history.penalties) == (HOSTILE[:2], {})
+
+
+def test_max_penalty_of_zero_turns_the_penalties_off():
+    limits = replace(LIMITS, review=ReviewPolicy(max_penalty=0))
+    assert review_round(ATTACKS["dilution"], limits=limits).history.penalties == {}
+
+
+def test_round_below_its_quorum_changes_no_penalty():
+    verdicts, history = {site: build_delta(site) for site in HONEST}, GateHistory({HONEST[0]: Q16_ONE})
+    review = RULES.review_result(LIMITS, RULES.review_deltas(LIMITS, history, verdicts), verdicts, None)
+    assert review.history.penalties == history.penalties
+    assert all(comparison.evidence is UNSET for comparison in review.comparisons.values())
