@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
+from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
 from tests.node.cluster.test_recovery import A, B, C, read_everywhere
 
 
@@ -56,6 +56,7 @@ async def test_a_survivor_that_missed_the_return_of_a_node_founds_nothing(pool_p
         cluster.restore_disk(B)
         cluster.resume_node(A)
         cluster.start_node(B)
-        await wait_for_log(cluster, B, "nodes [2] may have the only current log")
+        with pytest.raises(AssertionError, match=r"nodes \[2\] may have the only current log"):
+            await cluster.wait_until_ready([B], timeout_s=12)
         cluster.start_node(C)
         assert await read_everywhere(cluster, "record") == {b"value"}
