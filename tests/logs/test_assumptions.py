@@ -106,6 +106,14 @@ def test_invalid_action_feature_does_not_leave_another_as_the_default(tmp_path):
         open_logs(tmp_path)
 
 
+def test_camera_with_an_unknown_dtype_does_not_leave_another_as_the_default(tmp_path):
+    write_v2_episode(tmp_path, 0, range(20))
+    write_info(tmp_path, "v2.1", chunks_size=1000.0, features={"observation.images.front": {"dtype": "Video"}})
+    with pytest.raises(LogError, match=r"observation\.images\.front is invalid: dtype is 'Video'"):
+        open_logs(tmp_path)
+    assert read_frame_ids(tmp_path, camera="top") == set(range(20))
+
+
 def test_frame_index_gives_the_times_of_rows_without_timestamps(tmp_path):
     frame_ids = [*range(10), *range(15, 25)]
     write_v2_episode(tmp_path, 0, frame_ids)

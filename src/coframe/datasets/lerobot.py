@@ -2,6 +2,7 @@
 
 import codecs
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -31,6 +32,7 @@ from coframe.datasets.reader import (
 from coframe.datasets.tabular import ColumnMasks, select_columns
 
 _INDEX_KEYS = ("timestamp", "frame_index", "episode_index", "index", "task_index")
+_DTYPE = re.compile(r"video|image|string|bool\w*|(float|u?int)\d*")
 _MAX_REPORTED_UNLISTED_COUNT = 100_000
 
 
@@ -331,17 +333,19 @@ def _has_video(root: Path, entries: Iterator[_Entry]) -> bool:
 
 def _parse_features(info_path: Path, info: _Info, options: LogOptions) -> tuple[dict[str, _Feature], list[str]]:
     """Return the valid features, and a note for each other one. A default key must be valid, or another would be."""
-    features, notes = {}, []
-    for key, fields in info.features.items():
+    features, notes, has_default_action = {}, [], not info.features.keys().isdisjoint(("action", "actions"))
+    for key in (key for key in info.features if key not in _INDEX_KEYS):
+        fields, words = info.features[key], set(split_words(key))
+        is_camera = (bool(words & {"image", "images"}) and "depth" not in words) or (
+            isinstance(fields, dict) and fields.get("dtype") in ("video", "image")
+        )
+        is_action = key in ("action", "actions", "base_action") or ("action" in words and not has_default_action)
         try:
-            if key not in _INDEX_KEYS:
-                features[key] = msgspec.convert(fields, _Feature)
+            feature = msgspec.convert(fields, _Feature, strict=False)
+            if (is_camera or is_action) and not _DTYPE.fullmatch(feature.dtype):
+                raise msgspec.ValidationError(f"dtype is {feature.dtype!r}, expected one such as video or float32")
+            features[key] = feature
         except msgspec.ValidationError as error:
-            words, dtype = set(split_words(key)), fields.get("dtype") if isinstance(fields, dict) else None
-            is_camera = dtype in ("video", "image") or (
-                not isinstance(dtype, str) and bool(words & {"image", "images"})
-            )
-            is_action = bool(words & {"action", "actions"})
             if (is_action and options.action is None) or (is_camera and options.camera is None):
                 raise LogError(f"{info_path}: the feature {key} is invalid: {error}") from error
             notes.append(f"{info_path}: the feature {key} is invalid, and is left out: {error}")
@@ -352,7 +356,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
     [root] = paths
     info_path = root / "meta" / "info.json"
     with attribute_errors(info_path):
-        info = msgspec.json.decode(info_path.read_text("utf-8-sig"), type=_Info)
+        info = msgspec.json.decode(info_path.read_text("utf-8-sig"), type=_Info, strict=False)
     list_locations = {"v2": _list_v2_locations, "v3": _list_v3_locations}.get(info.codebase_version.split(".")[0])
     if list_locations is None:
         raise LogError(f"{info_path}: codebase_version is {info.codebase_version!r}, expected v2.0, v2.1 or v3.0")
