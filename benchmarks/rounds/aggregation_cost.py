@@ -7,14 +7,17 @@ import argparse
 import statistics
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
 from coframe.aggregation.payload import build_payload
+from coframe.aggregation.shares import FillTerm
 from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.trainer import train
+from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, SiteResult, TrainingSite
@@ -56,6 +59,14 @@ def main() -> None:
     weights = np.zeros_like(delta)
     time_stage("Apply and validate it", lambda: context.finish_revision(update, [checksum], accepted, weights))
     time_stage("Apply it at a site", lambda: context.rules.update_codec.apply_update(weights, update, weights))
+    # A fill reads a reference delta. The fills of one earlier round share two updates and the base weights.
+    fills, base = context.create_partial_sum(), context.base_weights.tobytes()
+    for name, blob, content in (
+        ("a reference delta", describe_blob(BlobKind.SUBMISSION, 1, payload), payload),
+        ("an update", describe_blob(BlobKind.REVISION, 1, update), update),
+        ("the base weights", context.record.base_weights, base),
+    ):
+        time_stage(f"Fill: add {name}", partial(context.add_fill_term, FillTerm(blob, 1 << 22), content, fills))
 
     trimmed = TrimmedMeanFederation(definition, 1, context.config.gates, GROUP_COUNT)
     groups = trimmed.assign_partial_sums(context, GROUP_COUNT)

@@ -13,7 +13,7 @@ from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import FULL_WEIGHT, GateHistory, Measurements
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, Measurements
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.site_shares import RoundMean
 from coframe.simulation.federation import Federation, get_participant
@@ -159,17 +159,16 @@ def test_update_lacks_neither_the_offset_of_an_absent_site_nor_has_an_old_common
     gates, length = replace(definition.config.gates, steady_share_limit=limit), len(definition.genesis_weights)
     offsets = np.array([draw_vector(index, length) for index in range(12)])
     offsets -= offsets.mean(axis=0)
-    federation = Federation(definition, 1, 1, gates)
-    sites = [OffsetSite(offset, () if index else (7,)) for index, offset in enumerate(offsets)]
-    weights = [federation.weights]
-    for _ in range(7):
-        federation.run_round(sites)
-        weights.append(federation.weights)
-    regressors = [offsets[0] / 11, *(draw_vector(100 + number, length) for number in (6, 7))]
-    regressors += [weights[-2], weights[-2] - weights[-3]]
-    absent, old_common, common, *_ = np.linalg.lstsq(np.transpose(regressors), weights[-1] - weights[-2])[0]
-    assert absent / common == pytest.approx(expected, abs=0.1)
-    assert abs(old_common / common) < 0.02
+    results = []
+    for absent_rounds in ((), (7,)):
+        federation = Federation(definition, 1, 1, gates)
+        sites = [OffsetSite(offset, () if index else absent_rounds) for index, offset in enumerate(offsets)]
+        for _ in range(7):
+            federation.run_round(sites)
+        results.append(federation.weights)
+    rate = gates.outer_rate / Q16_ONE
+    regressors = np.transpose([offsets[0], *(draw_vector(100 + number, length) for number in (5, 6))]) * rate / 11
+    assert np.linalg.lstsq(regressors, results[1] - results[0])[0] == pytest.approx([expected, 0, 0], abs=0.1)
 
 
 def test_fill_terms_sum_to_the_same_bits_in_any_order(definition):
