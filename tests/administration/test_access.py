@@ -39,8 +39,6 @@ SIGNED_ENDPOINTS = {
     ("POST", "/v1/rounds/{round_number}/proof"): SITE,
     ("GET", "/v1/rounds/{round_number}/extract"): SITE,
     ("GET", "/v1/rounds/{round_number}/open-report"): SITE,
-    ("GET", "/v1/checkpoint"): MEMBERS,
-    ("POST", "/v1/restore/checkpoint"): MEMBERS,
     ("GET", "/v1/readers"): MEMBERS,
     ("GET", "/v1/cosignatures"): MEMBERS,
     ("PUT", "/v1/cosignature"): {"auditor"},
@@ -48,7 +46,6 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/time"): MEMBERS,
     ("GET", "/v1/capacity"): MEMBERS,
     ("GET", "/v1/member"): MEMBERS,
-    ("GET", "/v1/member/certificate"): MEMBERS,
     ("POST", "/v1/member/key"): MEMBERS,
     ("POST", "/v1/rounds/{round_number}/commitment"): SITE,
     ("PUT", "/v1/rounds/{round_number}/payload"): SITE,
@@ -71,14 +68,14 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/admin/assets"): ADMINISTRATOR,
     ("POST", "/v1/admin/revocations"): ADMINISTRATOR,
     ("POST", "/v1/admin/reinstatements"): ADMINISTRATOR,
-    ("GET", "/v1/restore"): MEMBERS,
-    ("POST", "/v1/restore/revisions"): SITE,
-    ("PUT", "/v1/restore/weights/{number}"): SITE,
-    ("POST", "/v1/restore/report"): SITE,
-    ("POST", "/v1/rollback"): SITE,
-    ("GET", "/v1/admin/restore"): STATUS_READERS,
-    ("POST", "/v1/admin/restore/roster"): ADMINISTRATOR,
-    ("POST", "/v1/admin/restore/finish"): ADMINISTRATOR,
+    ("POST", "/v1/log/sync"): MEMBERS,
+    ("POST", "/v1/log/entries"): MEMBERS,
+    ("GET", "/v1/discontinuities"): MEMBERS,
+    ("POST", "/v1/recovery/revisions"): MEMBERS,
+    ("PUT", "/v1/recovery/weights/{digest}"): MEMBERS,
+    ("GET", "/v1/status/recovery"): STATUS_READERS,
+    ("GET", "/v1/admin/discontinuity"): ADMINISTRATOR,
+    ("POST", "/v1/admin/discontinuity"): ADMINISTRATOR,
 }
 TOKEN_TARGETS = [
     "/metrics",
@@ -127,7 +124,11 @@ def test_signed_endpoint(pool: LivePool, keys: dict[str, SigningKey], method: st
     }
     statuses["none"] = pool.send_request(method, target, None, body)[0]
     allowed = SIGNED_ENDPOINTS[method, path]
-    assert {name for name, status in statuses.items() if status == 401} == {"none", *UNAUTHENTICATED_CALLERS}
+    refused = {name for name, status in statuses.items() if status == 401}
+    if path == "/v1/log/entries":  # Any key may return a log that the pool has signed.
+        assert refused == {"none"}
+    else:
+        assert refused == {"none", *UNAUTHENTICATED_CALLERS}
     assert {name for name, status in statuses.items() if status == 403} == MEMBERS - allowed
     assert all(statuses[name] in (200, 204, 400, 404, 409) for name in allowed)
 

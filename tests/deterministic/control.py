@@ -43,5 +43,5 @@ def listen_for_control(world: World, routes: dict[str, Handler]) -> Listener:
     return Listener(world, PROCESS.get(), handle_request)
 
 
-async def send_buffer(_request: Exchange, data: bytes, headers: dict[str, str] | None = None) -> web.Response:
+async def send_buffer(_request: Exchange, data: bytes, headers: dict[str, str] | None = None, *_) -> web.Response:
     return web.Response(body=bytes(data), headers=headers)

@@ -13,14 +13,17 @@ from types import ModuleType, SimpleNamespace
 from structlog._config import BoundLoggerLazyProxy
 
 from coframe.aggregation.rules import CombiningRules
+from coframe.client import attempt
 from coframe.client.http_session import create_session, measure_receive_idle_time
 from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import RoundFormat
 from coframe.formats.loading import ContextLoader
+from coframe.node.api.refusal_pauses import create_pause_middleware
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.storage.congestion import reset_connection
 from tests.deterministic import control
 from tests.deterministic.evaluation import ANSWER_SIZE, PAYLOAD_SIZE, SimulatedLoader
 from tests.deterministic.loop import PROCESS, VirtualLoop
@@ -95,10 +98,13 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
         ),
         ContextLoader: partial(SimulatedLoader, world),
         needs_conversion: lambda *_: False,
+        reset_connection: lambda _: None,
+        create_pause_middleware: lambda: lambda request, handler: handler(request),  # No connection is reused.
     }
     with replace_attributes(
         [
             *((module, name, edges[edge]) for module, name, edge in _find_references(tuple(edges))),
+            (attempt, "MAX_INLINE_BODY_BYTES", math.inf),
             (RoundFormat, "get_payload_size", lambda *_: PAYLOAD_SIZE),
             (RoundFormat, "get_answer_size_limits", lambda *_: (ANSWER_SIZE,) * EXCHANGE_COUNT),
             (CombiningRules, "check_payload_size", lambda *_: None),

@@ -18,8 +18,10 @@ from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
 from coframe.node.transfers import UploadQueues
 from coframe.node.workers.core_worker import CoreWorker
+from coframe.protocol import witnesses
 from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
+from tests.deterministic.scenario import FIRST_RECOVERY_SEED
 
 
 class Edit(NamedTuple):
@@ -100,7 +102,7 @@ PLANTED_DEFECTS = {
         "promise 1", 5_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
+        "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
     ),
     "incomplete_header": Mutation(
         "promise 3",
@@ -111,6 +113,17 @@ PLANTED_DEFECTS = {
         "promise 4", 16, [Edit(SimulatedContext, "evaluate_submission", {"enumerate(answers)": "()"})]
     ),
     "lower_quorum": Mutation("promise 5", 704, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
+    "disjoint_quorums": Mutation(
+        "fork",
+        FIRST_RECOVERY_SEED,
+        [
+            Edit(
+                witnesses,
+                "choose_witnesses",
+                {"max(len(names) - write_quorum + 1, two_thirds)": "max(len(names) - write_quorum, 1)"},
+            )
+        ],
+    ),
     "no_adoption": Mutation(
         "progress", 23, [Edit(Evaluator, "_select_participant", {"self._table.queues.items()": "()"})]
     ),

@@ -3,7 +3,7 @@
 import asyncio
 import re
 import traceback
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from functools import cache, partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,9 +18,11 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.api import application
 from coframe.node.api.admission import Admission
 from coframe.node.api.context import ApiContext
+from coframe.node.api.log_routes import follow_log
 from coframe.node.api.routing import Router
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.recovery.rewrites import RewriteError, raise_after_rewrite
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import NodeSettings, build_address
 from coframe.node.state.ledger import Ledger
@@ -44,6 +46,7 @@ from tests.deterministic.scenario import Scenario
 from tests.deterministic.world import World
 
 CORE_WORKER = "core"
+RESTART_DELAY_S = 0.5
 
 
 @cache
@@ -104,6 +107,14 @@ class SimulatedPool:
             for blob, data in blobs.items():
                 self.disks.store_blob(host, blob, data)
 
+    async def found_pool(self, site_names: Iterable[str], last_round: int | None) -> None:
+        ledger = Ledger(SimulatedMetadataStore(self.etcd, 0), NodeKeys(get_key("pool")))
+        await ledger.initialize(self.genesis, self.administrator, last_round)
+        await ledger.swap_members([(None, Member(name, public_key=get_key(name).public_key)) for name in site_names])
+        for host in self.world.nodes:
+            for name in self.worker_names:
+                self.start_worker(host.index, name)
+
     def start_worker(self, node_index: int, name: str) -> None:
         process = self.processes[node_index, name] = Process(f"node{node_index}/{name}", node_index)
         process.pause_count = self.world.nodes[node_index].freeze_count
@@ -135,19 +146,34 @@ class SimulatedPool:
         try:
             await run(runtime, SimulatedControlClient(self.world, self.listeners[CORE_WORKER]))
             cause = "its main coroutine returned"
+        except RewriteError:
+            self._restart_worker(PROCESS.get())
+            return
         except Exception:
             cause = traceback.format_exc()
         asyncio.get_running_loop().report_violation("crash", f"{PROCESS.get().name} exited: {cause}")
 
+    def _restart_worker(self, process: Process) -> None:
+        """Act as the supervisor of a worker that has exited."""
+
+        def start_successor() -> None:
+            if self.world.nodes[process.host].is_running and self.processes[process.host, name] is process:
+                self.start_worker(process.host, name)
+
+        self.world.record_event("worker_exited")
+        self.kill_worker(process.host, name := process.name.partition("/")[2])
+        asyncio.get_running_loop().call_later(RESTART_DELAY_S, start_successor, context=self.world.context)
+
     async def _run_core_worker(self, runtime: NodeRuntime, control: SimulatedControlClient) -> None:
         worker = await CoreWorker.load(runtime, control)
         self.listeners[CORE_WORKER][runtime.settings.node_index] = listen_for_control(self.world, worker.routes)
-        await worker.run()
+        await run_until_first(worker.run(), worker.raise_after_rewrite())
 
     async def _run_api_worker(self, name: str, runtime: NodeRuntime, control: SimulatedControlClient) -> None:
         """``run_api_worker`` without its sockets and its dashboard."""
-        settings, ledger = runtime.settings, Ledger(runtime.metadata)
+        settings, ledger = runtime.settings, Ledger(runtime.metadata, runtime.keys)
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
+        await ledger.log.load()
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1)
         router = Router(control, settings, admission.scheduler)
@@ -159,6 +185,8 @@ class SimulatedPool:
         await run_until_first(
             view.run(runtime.blobs.peers.ping_majority),
             membership.run(),
+            follow_log(context),
+            raise_after_rewrite(ledger, view),
             transfers.run(view, admission.count_payloads),
             router.run(),
         )

@@ -8,6 +8,8 @@ from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.pool_config import RoundPolicy
 
 SCENARIO_COUNT = 10**9  # Seeds that differ by a multiple of this have the same scenario, with other delays.
+FIRST_RECOVERY_SEED = SCENARIO_COUNT // 2  # The package ``recovery`` runs the seeds from here on.
+RECOVERY_PROFILE = "recovery"
 
 
 class Behavior(StrEnum):
@@ -100,6 +102,8 @@ class Scenario:
 
 
 def get_profile(seed: int) -> str:
+    if seed % SCENARIO_COUNT >= FIRST_RECOVERY_SEED:
+        return RECOVERY_PROFILE
     return list(PROFILES)[seed % SCENARIO_COUNT % len(PROFILES)]
 
 

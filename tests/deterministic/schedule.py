@@ -9,19 +9,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from coframe.node.state.ledger import SETTINGS_KEY, Ledger
+from coframe.node.state.ledger import SETTINGS_KEY
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message
-from coframe.protocol.members import Member
 from coframe.protocol.rounds import select_accepted
 from coframe.storage.metadata.store import Transaction
 from tests.deterministic.checker import Checker
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import inject_edges
 from tests.deterministic.loop import Process, ViolationError, VirtualLoop
-from tests.deterministic.metadata import SimulatedMetadataStore
-from tests.deterministic.nodes import SimulatedPool, get_key
-from tests.deterministic.scenario import Behavior, Scenario, draw_scenario
+from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.recovery.scenario import draw_recovery_scenario
+from tests.deterministic.recovery.schedule import RecoverySchedule
+from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, Scenario, draw_scenario, get_profile
 from tests.deterministic.sites import SimulatedSite, SiteSession, abort_newest_round, create_client
 from tests.deterministic.world import SITE_HOST, Event, World, poll_until
 
@@ -39,6 +39,9 @@ class Run(NamedTuple):
 
 
 def run_schedule(seed: int) -> Run:
+    if get_profile(seed) == RECOVERY_PROFILE:
+        scenario = draw_recovery_scenario(seed)
+        return run_scenario(World(seed, scenario.node_count), scenario, lambda *items: RecoverySchedule(*items).run())
     scenario = draw_scenario(seed)
     return run_scenario(World(seed, scenario.node_count), scenario, _run_rounds)
 
@@ -62,12 +65,8 @@ def run_scenario(world: World, scenario: Scenario, main: Callable[[SimulatedPool
 
 async def start_pool(pool: SimulatedPool, scenario: Scenario, last_round: int) -> tuple[Checker, list[SimulatedSite]]:
     behaviors = {f"{behavior}{index}": behavior for index, behavior in enumerate(scenario.behaviors)}
-    checker, ledger = Checker(pool, behaviors), Ledger(SimulatedMetadataStore(pool.etcd, 0))
-    await ledger.initialize(pool.genesis, pool.administrator, last_round)
-    await ledger.swap_members([(None, Member(name, public_key=get_key(name).public_key)) for name in behaviors])
-    for host in pool.world.nodes:
-        for name in pool.worker_names:
-            pool.start_worker(host.index, name)
+    checker = Checker(pool, behaviors)
+    await pool.found_pool(behaviors, last_round)
     sites = [SimulatedSite(pool, checker, scenario, name, behavior) for name, behavior in behaviors.items()]
     for site in sites:
         Process(site.name, SITE_HOST).start_task(_supervise_site(site))

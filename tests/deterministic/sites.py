@@ -1,6 +1,7 @@
 """Sites that use the real client, with its retries and failover, on simulated connections."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -10,10 +11,12 @@ from yarl import URL
 from coframe.client.credentials import Credentials
 from coframe.client.http_session import transport_observer
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import Witness
 from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.pool_log import WitnessLog
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
 from tests.deterministic.checker import Checker
 from tests.deterministic.evaluation import (
@@ -76,6 +79,20 @@ def create_client(pool: SimulatedPool, name: str) -> PoolClient:
     return client
 
 
+class SimulatedLogFile:
+    """Stands for ``LogFile``. It outlives the process of its witness."""
+
+    def __init__(self) -> None:
+        self.log = WitnessLog()
+
+    def read_log(self) -> WitnessLog:
+        return self.log
+
+    def update_log(self, _known: WitnessLog, change: Callable[[WitnessLog], WitnessLog]) -> WitnessLog:
+        self.log = change(self.log)
+        return self.log
+
+
 class SimulatedSite:
     def __init__(self, pool: SimulatedPool, checker: Checker, scenario: Scenario, name: str, behavior: Behavior):
         self._world = pool.world
@@ -88,7 +105,10 @@ class SimulatedSite:
         self.finished_round_number = 0
 
     async def run(self) -> None:
-        client = self._clients[0]
+        async with Witness(self._clients[0], SimulatedLogFile()):
+            await self._follow_rounds(self._clients[0])
+
+    async def _follow_rounds(self, client: PoolClient) -> None:
         while True:
             status = await client.get_round(self.finished_round_number, LONG_POLL_MS)
             if status.record is None or (record := status.record.message).round_number <= self.finished_round_number:

@@ -12,6 +12,7 @@ from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.payload import get_payload_size
 from coframe.client.credentials import Credentials
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import Witness
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import RefusalError
@@ -84,4 +85,6 @@ async def start_api_pool(directory, node_count=1, tls=True, **policy):
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1)
     credentials = create_pool(directory / "pool", definition, node_count, tls, options=options, last_round=0)
     async with LocalCluster(directory / "pool") as cluster, AsyncExitStack() as stack:
-        yield ApiPool(cluster, await stack.enter_async_context(PoolClient(credentials)), stack)
+        administrator = await stack.enter_async_context(PoolClient(credentials))
+        await stack.enter_async_context(Witness(administrator))  # No site is one, so it answers each restart.
+        yield ApiPool(cluster, administrator, stack)

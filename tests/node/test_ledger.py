@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState, Slot
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -12,6 +12,7 @@ from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RefusedAtt
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.api_pool import expect_refusal
+from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 
@@ -30,7 +31,7 @@ class RecordingStore(SqliteStore):
 async def store(tmp_path):
     create_database(tmp_path / "metadata.sqlite")
     store = RecordingStore(tmp_path / "metadata.sqlite")
-    await Ledger(store).initialize(GENESIS, ADMINISTRATOR, None)
+    await Ledger(store, NODE_KEYS).initialize(GENESIS, ADMINISTRATOR, None)
     yield store
     await store.close()
 
@@ -41,7 +42,7 @@ async def set_revert(ledger, revision):
 
 
 async def test_late_copy_does_not_restore_a_cancelled_revert(store):
-    ledger = Ledger(store)
+    ledger = Ledger(store, NODE_KEYS)
     initial = await ledger.get_settings()
     await set_revert(ledger, 0)
     copy = store.last_transaction
@@ -53,7 +54,7 @@ async def test_late_copy_does_not_restore_a_cancelled_revert(store):
 
 
 async def test_retry_of_a_committed_request_succeeds_without_a_write(store):
-    ledger = Ledger(store)
+    ledger = Ledger(store, NODE_KEYS)
     initial = await ledger.get_settings()
     request = replace(initial, revert_to=0), hash_message(initial), True
     store.times_out = True
@@ -69,7 +70,7 @@ async def test_retry_of_a_committed_request_succeeds_without_a_write(store):
 
 
 async def test_cancellation_stops_a_revert_that_has_yet_to_commit(store):
-    ledger, store.times_out = Ledger(store), True
+    ledger, store.times_out = Ledger(store, NODE_KEYS), True
     with pytest.raises(UnavailableError):
         await set_revert(ledger, 0)
     delayed, store.times_out = store.last_transaction, False
@@ -78,7 +79,7 @@ async def test_cancellation_stops_a_revert_that_has_yet_to_commit(store):
 
 
 async def test_late_copy_does_not_reinstate_a_revoked_member(store):
-    ledger, active = Ledger(store), Member("other-site", public_key="7" * 64)
+    ledger, active = Ledger(store, NODE_KEYS), Member("other-site", public_key="7" * 64)
     revoked = replace(active, is_revoked=True)
     assert await ledger.swap_members([(None, revoked)])
     assert await ledger.swap_members([(revoked, active)])
@@ -88,12 +89,12 @@ async def test_late_copy_does_not_reinstate_a_revoked_member(store):
 
 
 async def test_abort_fails_a_publication_in_progress(store):
-    ledger = Ledger(store)
+    ledger = Ledger(store, NODE_KEYS)
     closed = await ledger.close_round(await ledger.get_state())
     aborted = await ledger.close_round(closed, Refusal(Reason.ROUND_ABORTED, "aborted"))
     assert aborted.position > closed.position
     result = RoundResult(1, GENESIS.config, 1, hash_message(GENESIS), None)
-    assert await ledger.end_round(closed, result, replace(GENESIS, number=1)) is None
+    assert await ledger.end_round(closed, result, replace(GENESIS, number=1), RoundCarryover()) is None
 
 
 def build_slot(participant):
@@ -101,7 +102,7 @@ def build_slot(participant):
 
 
 async def test_a_verdict_is_written_once(store):
-    ledger, accepted = Ledger(store), replace(build_slot("site"), node_index=0, verdict=Verdict(None))
+    ledger, accepted = Ledger(store, NODE_KEYS), replace(build_slot("site"), node_index=0, verdict=Verdict(None))
     assert await ledger.swap_slot(None, accepted)
     refused = replace(accepted, verdict=Verdict(Refusal(Reason.EVALUATION_FAILED, "failed")))
     assert not await ledger.swap_slot(accepted, refused)
@@ -116,7 +117,7 @@ async def open_round(ledger, record):
 
 
 async def test_a_pin_does_not_grow_with_the_penalties(store):
-    ledger, history = Ledger(store), GateHistory({f"site-{index}": 1 for index in range(1000)})
+    ledger, history = Ledger(store, NODE_KEYS), GateHistory({f"site-{index}": 1 for index in range(1000)})
     state = await open_round(ledger, replace(RECORD_2, history=history))
     assert await ledger.swap_slot(None, build_slot("site"), state)
     assert store.last_transaction.byte_count < len(encode_message(state)) / 8
@@ -124,7 +125,7 @@ async def test_a_pin_does_not_grow_with_the_penalties(store):
 
 async def test_only_the_current_state_admits_a_pin_or_an_attempt(store):
     """The rounds are skipped and open at the same time, so their states differ only in their records and results."""
-    ledger, states = Ledger(store), []
+    ledger, states = Ledger(store, NODE_KEYS), []
     skip = Refusal(Reason.ROUND_ABORTED, 'aborted,"record":')
 
     async def check_states(current):
@@ -141,4 +142,4 @@ async def test_only_the_current_state_admits_a_pin_or_an_attempt(store):
         state = await check_states(await ledger.close_round(state))
         state = await check_states(await ledger.close_round(state, skip))
         result = RoundResult(number, GENESIS.config, 0, hash_message(GENESIS), skip)
-        await check_states(await ledger.end_round(state, result, None))
+        await check_states(await ledger.end_round(state, result, None, RoundCarryover()))

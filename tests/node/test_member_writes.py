@@ -21,6 +21,7 @@ from coframe.protocol.members import Member, Role, hash_replaced_members
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.metadata.write_conditions import require_for_writes
 from tests.node.api_pool import expect_refusal
+from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 SECOND = Member("second", Role.ADMINISTRATOR, "2" * 64)
@@ -51,23 +52,25 @@ class InterleavingStore(SqliteStore):
 async def store(tmp_path):
     create_database(tmp_path / "metadata.sqlite")
     store = InterleavingStore(tmp_path / "metadata.sqlite")
-    await Ledger(store).initialize(GENESIS, ADMINISTRATOR, None)
-    await Membership(Ledger(store)).put_members([SECOND, SITE])
+    await Ledger(store, NODE_KEYS).initialize(GENESIS, ADMINISTRATOR, None)
+    await Membership(Ledger(store, NODE_KEYS)).put_members([SECOND, SITE])
     yield store
     await store.close()
 
 
 @pytest.fixture
 def membership(store):
-    return Membership(Ledger(store))
+    ledger = Ledger(store, NODE_KEYS)
+    ledger.log._append_lock = nullcontext()  # ``before_commit`` stands for another process.
+    return Membership(ledger)
 
 
 async def get_members(store):
-    return {member.name: member for member in await Ledger(store).list_members()}
+    return {member.name: member for member in await Ledger(store, NODE_KEYS).list_members()}
 
 
 async def open_round(store):
-    ledger = Ledger(store)
+    ledger = Ledger(store, NODE_KEYS)
     previous, version = await ledger.get_state(), await ledger.get_membership_version()
     opened = RoundState("open", previous.head, replace(RECORD_2, round_number=1))
     return await ledger.open_round(previous, opened, await ledger.get_settings(), version)
@@ -99,7 +102,9 @@ async def test_join_fails_an_opening_in_progress(store, membership):
 async def test_key_is_withdrawn_in_the_round_in_which_the_write_commits(store, membership, change):
     store.before_commit = partial(open_round, store)
     await MEMBER_CHANGES[change](membership)
-    is_withdrawn = [await Ledger(store).is_key_withdrawn(SITE.name, round_number) for round_number in range(3)]
+    is_withdrawn = [
+        await Ledger(store, NODE_KEYS).is_key_withdrawn(SITE.name, round_number) for round_number in range(3)
+    ]
     assert is_withdrawn == [False, change in ("revocation", "reissue"), False]
 
 
@@ -149,7 +154,7 @@ async def test_late_enrollment_undoes_no_join_and_no_revocation(store, membershi
     request = [Member("joined", invitation_hash="a" * 64), Member("revoked", invitation_hash="b" * 64)]
     enroll = partial(membership.put_members, request, hash_replaced_members(await get_members(store), request))
     await enroll()
-    await Ledger(store).swap_members([(request[0], replace(request[0], public_key="5" * 64))])
+    await Ledger(store, NODE_KEYS).swap_members([(request[0], replace(request[0], public_key="5" * 64))])
     await membership.revoke_members(["revoked"])
     expected = await get_members(store)
     await enroll()
@@ -186,7 +191,7 @@ async def test_interrupted_reissue_continues_unless_an_administrator_changed_the
     async def handle_request(method, target, reply_type, members):
         await membership.put_members(members, URL(target).query["previous"])
 
-    client = SimpleNamespace(request=handle_request, list_members=Ledger(store).list_members)
+    client = SimpleNamespace(request=handle_request, list_members=Ledger(store, NODE_KEYS).list_members)
     expected = await get_members(store)
     store.before_commit = change_last_site
     with expect_refusal(Reason.CONFLICT, "has changed") if is_revoked else nullcontext():

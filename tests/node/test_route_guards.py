@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp.test_utils import TestServer
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.backup import Backup, write_backup
@@ -22,14 +23,21 @@ from coframe.node.api.calls import ANY_ROLE
 from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
 from coframe.node.api.refusal_pauses import REFUSAL_PAUSE_S
 from coframe.node.rate_limits import BURST_S, CONCURRENT_REQUESTS, REQUESTS_PER_S, MemberLimits
+from coframe.node.recovery.inputs import HELD_PREFIX
+from coframe.node.recovery.log_state import RECOVERY_PREFIX
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import ATTEMPT_PREFIX, REVISION_PREFIX, SLOT_PREFIX
-from coframe.node.state.reconciliation import DISMISSED_PREFIX, RESTORE_PREFIX
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.members import Member, Role
+from coframe.protocol.pool_log import (
+    LOG_SYNC_PATH,
+    LOG_UPLOAD_PATH,
+    RECOVERY_REVISIONS_PATH,
+    RECOVERY_WEIGHTS_PATH,
+    WitnessReport,
+)
 from coframe.protocol.read_tokens import create_read_token
-from coframe.protocol.restore import HeadReport
 from coframe.protocol.signatures import SigningKey
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 from tests.node.test_api_limits import build_header
@@ -37,9 +45,8 @@ from tests.node.test_api_limits import build_header
 BODY = b" " * 1000 + b"{}"
 PAYLOAD = bytes(PAYLOAD_SIZE)
 PAYLOAD_PATH, ANSWER_PATH = "/v1/rounds/{round_number}/payload", "/v1/rounds/{round_number}/answers/{exchange_index}"
-CHECKPOINT_PATH = "/v1/restore/checkpoint"
-# These never read a body, and reply at once.
-BODILESS_PATHS = {"/v1/admin/rounds/{round_number}/abort", "/v1/admin/restore/roster", "/v1/admin/restore/finish"}
+WEIGHTS_PATH = RECOVERY_WEIGHTS_PATH + "/{digest}"
+BODILESS_PATHS = {"/v1/admin/rounds/{round_number}/abort"}  # It never reads a body, and replies at once.
 WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
 RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked]
 in_each_state = pytest.mark.parametrize("is_restored", [False, True], ids=["open_round", "restore"])
@@ -89,7 +96,7 @@ class Write:
 async def enroll_writers(pool, routes):
     writes = {}
     for index, route in enumerate(routes):
-        role = Role.SITE if Role.SITE in route.roles else min(route.roles)  # A restore revokes the other roles.
+        role = Role.SITE if Role.SITE in route.roles else min(route.roles)  # That restore revokes the other roles.
         (client,) = await pool.enroll_members(f"member-{index}", role=role)
         round_number = 1 if route.path in (PAYLOAD_PATH, ANSWER_PATH) else 9
         writes[route.path] = Write(client, route.method, format_target(route, round_number))
@@ -107,24 +114,25 @@ async def prepare_open_round(pool):
 
 
 async def prepare_restore(pool, directory):
-    """The restored pool has the header of revision 1, and lacks its weights. Every body is valid."""
+    """The pool is restored from a backup without a log. It has the header of revision 1, and lacks its weights."""
     writes = await enroll_writers(pool, RESTORE_ROUTES)
     key = SigningKey(bytes.fromhex(pool.cluster.get_node_directory(0).load_secrets().signing_key))
-    checkpoint = await pool.administrator.request("GET", "/v1/checkpoint", object)
     genesis = (await pool.administrator.get_head()).message
-    await write_backup(pool.administrator, directory / "backup")
+    manifest, _ = await write_backup(pool.administrator, directory / "backup")
     await pool.cluster.stop()
-    restore_pool(Backup(directory / "backup"), directory / "pool", directory / "restored")
+    backup = Backup(directory / "backup", replace(manifest, log=UNSET))
+    restore_pool(backup, directory / "pool", directory / "restored")
     pool.cluster = await pool.stack.enter_async_context(LocalCluster(directory / "restored"))
     weights = describe_blob(BlobKind.REVISION, 1, BODY)
     first = replace(genesis, number=1, round_number=1, parent_hash=hash_message(genesis), weights=weights)
-    second = replace(first, number=2, round_number=2, parent_hash=hash_message(first))
-    site = writes["/v1/restore/revisions"].client
-    await site.request("POST", "/v1/restore/revisions", object, [key.sign_message(first)])
-    restore_id = (await site.request("GET", "/v1/restore", dict))["restore_id"]
-    writes["/v1/restore/revisions"].body = encode_message([key.sign_message(second)])
-    writes["/v1/restore/report"].body = encode_message(HeadReport(restore_id, None, None, None))
-    writes[CHECKPOINT_PATH].body = encode_message(checkpoint)
+    second = replace(first, number=2, round_number=2, parent_hash=hash_message(first), base_revision=1)
+    await writes[RECOVERY_REVISIONS_PATH].client.request(
+        "POST", RECOVERY_REVISIONS_PATH, object, [key.sign_message(first)]
+    )
+    writes[RECOVERY_REVISIONS_PATH].body = encode_message([key.sign_message(second)])
+    writes[WEIGHTS_PATH].target = WEIGHTS_PATH.format(digest=weights.digest)
+    writes[LOG_SYNC_PATH].body = encode_message(WitnessReport(None, None))
+    writes[LOG_UPLOAD_PATH].body = encode_message(manifest.log)
     return writes
 
 
@@ -157,9 +165,9 @@ async def read_upload_records(pool):
     """Return the metadata that the submissions and the uploads of a restore write."""
     records = {}
     async with open_metadata(pool.cluster.get_node_directory(0)) as store:
-        for prefix in (SLOT_PREFIX, ATTEMPT_PREFIX, REVISION_PREFIX, RESTORE_PREFIX):
+        for prefix in (SLOT_PREFIX, ATTEMPT_PREFIX, REVISION_PREFIX, RECOVERY_PREFIX):
             records |= await store.get_prefix(prefix)
-    return {key: value for key, value in records.items() if not key.startswith(DISMISSED_PREFIX)}
+    return {key: value for key, value in records.items() if not key.startswith(HELD_PREFIX)}
 
 
 @in_each_state
@@ -227,24 +235,21 @@ async def replace_keys(pool, clients):
 
 
 async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_path):
-    """The uploads of a restore have the next two tests."""
+    """The uploads of a recovery have the next test."""
     async with start_pool_for_writes(tmp_path, is_restored=False) as (pool, writes):
         statuses, has_changed = await finish_writes_after(pool, writes, revoke_members)
         assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
 
 
-async def test_restore_refuses_every_key_but_a_sites_last_one_after_its_revocation(tmp_path):
+async def test_recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies(tmp_path):
     """A revoked site may hold the newest revision."""
     async with start_pool_for_writes(tmp_path, is_restored=True) as (pool, writes):
-        (auditor,) = await pool.enroll_members("auditor", role=Role.AUDITOR)
-        writes["auditor"] = dataclasses.replace(writes[CHECKPOINT_PATH], client=auditor)
-        statuses, has_changed = await finish_writes_after(pool, writes, revoke_members)
-        assert (statuses, has_changed) == (dict.fromkeys(writes, 200) | {"auditor": 401}, True)
+        assert await finish_writes_after(pool, writes, revoke_members) == (dict.fromkeys(writes, 200), True)
 
 
-@in_each_state
-async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path, is_restored):
-    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
+async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path):
+    """A recovering pool replaces no key."""
+    async with start_pool_for_writes(tmp_path, is_restored=False) as (pool, writes):
         statuses, has_changed = await finish_writes_after(pool, writes, replace_keys)
         assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
 
@@ -262,7 +267,7 @@ async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
     key, clock, context = SigningKey.generate(), SimpleNamespace(now=0.0), Mock(limits=MemberLimits())
     identity = SimpleNamespace(pool_id=SigningKey.generate().public_key)
     client = SimpleNamespace(credentials=SimpleNamespace(identity=identity, key=key))
-    context.runtime.identity, context.start_check.check_id = identity, None
+    context.runtime.identity, context.ledger.log.require_serving = identity, AsyncMock()
     context.membership.authenticate_key = AsyncMock(return_value=Member("member", role, key.public_key))
     routes = [dataclasses.replace(route, roles=ANY_ROLE, handler=AsyncMock(return_value=True)) for route in ROUTES]
     monkeypatch.setattr(application, "ROUTES", routes)

@@ -30,7 +30,6 @@ from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
-from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, encrypt_checkpoint
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
@@ -52,7 +51,7 @@ from coframe.testbed import history
 from coframe.testbed.summary import Summary, write_summary
 from coframe.testbed.workload import Action, RunSpec, Workload
 from tests.release import vectors
-from tests.release.vectors import DATA_KEY, IDENTITY, KEY, MESSAGES, read_block, read_vector
+from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
 
 UNKNOWN_VERSION = "the format version is 5, expected at most 4"
 UNIX_TIME_S = 1_800_000_000
@@ -93,13 +92,6 @@ def test_report_proof(participant: str, expected: Any) -> None:
     vector = read_vector("proofs", f"EntryProof for {participant}")
     assert encode_message(EntryIndex(vectors.REPORT_3).prove_receipt(receipt)) == vector
     assert decode_message(vector, EntryProof).verify_submission(vectors.RESULT_3.summary, receipt) == expected
-
-
-def test_checkpoint() -> None:
-    checkpoint = decode_message(vector := read_vector("backup", "Checkpoint"), Checkpoint)
-    encrypted = encrypt_checkpoint(DATA_KEY, checkpoint)
-    assert encode_message(checkpoint) == vector and decrypt_checkpoint(DATA_KEY, encrypted) == checkpoint
-    assert f"{encrypted.tag} {hash_bytes(encrypted.ciphertext)}".encode() == read_vector("backup", "Tag and hash")
 
 
 def append_site_history(directory: Path) -> None:

@@ -4,20 +4,17 @@ import asyncio
 
 import pytest
 
-from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION
-from coframe.protocol.errors import Reason
-from tests.node.api_pool import expect_refusal
 from tests.release.stored_pool import run_old_node, run_old_site
 
 
-@pytest.mark.parametrize("pool", ["v1", "v2", "v4"], indirect=True)
+@pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4"], indirect=True)
 async def test_backup_of_an_earlier_release_is_restored_and_upgraded(pool):
     await pool.finish_old_round("backup", pool.directory / "backup")
     await pool.upgrade_site()
     async with pool.run_restored_node():
-        await attempt_reconciliation(pool.administrator, keep_members=pool.release < "0.3.0")
+        await pool.run_command("reconcile")
         await pool.upgrade_format()
         head = await pool.publish_round(3)
         assert (head.number, head.base_revision, head.version) == (3, 2, FORMAT_VERSION)
@@ -40,7 +37,7 @@ async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_
     save_settings(node_directory, settings)  # Without the archive.
     await pool.upgrade_site()
     async with pool.run_restored_node():
-        await attempt_reconciliation(pool.administrator, keep_members=True)
+        await pool.run_command("reconcile")
         assert await pool.run_replay("-c", pool.admin_directory) == pool.revision_hashes
 
 
@@ -58,11 +55,10 @@ async def test_restore_across_an_upgrade_keeps_the_later_revision_and_settings(p
         await pool.run_command("revert", 1)
         lost_head = await pool.publish_round(3)
     async with pool.run_restored_node():
-        if not is_upgrade_in_backup:
-            with expect_refusal(Reason.CONFLICT, "run `coframe pool upgrade` again"):
-                await attempt_reconciliation(pool.administrator)
-            await pool.run_command("upgrade")
-        await attempt_reconciliation(pool.administrator)
+        await pool.run_command("reconcile")
+        if pool.release == "0.1.0" and not is_upgrade_in_backup:  # No site holds the assets that the upgrade derived.
+            await pool.upgrade_format()
+            await pool.run_command("configure", "--set=rounds.deadline_s=123")
         head = await pool.publish_round(4)
         assert (head.number, head.config, head.base_revision, head.get_age()) == (4, lost_head.config, 3, 3)
         for directory in (pool.admin_directory, pool.site_directory):

@@ -14,7 +14,6 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.rounds import Revision, RoundReport
 from coframe.site.client import SiteClient
 from coframe.site.evidence import load_evidence
-from coframe.site.restore_reporter import report_head
 from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.release.previous_release import run_release
 from tests.release.stored_pool import (
@@ -91,11 +90,10 @@ class UpgradedPool:
 
     @asynccontextmanager
     async def run_restored_node(self) -> AsyncIterator[None]:
-        """Restore the directory ``backup``, and let the site report what it holds."""
+        """Restore the directory ``backup``, while the site supplies what it holds."""
         arguments = self.directory / "backup", self.directory / "pool", "--output-directory", self.directory / "new"
         await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
         async with self.run_node("new"):
-            assert await report_head(self.site.pool, self.site_directory)
             yield
 
 

@@ -10,7 +10,6 @@ from coframe.node.etcd.write_ahead_log import LogPosition
 from coframe.node.node_directory import NodeSecrets, PoolRecord
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.ledger import RoundState, Slot
-from coframe.node.state.reconciliation import RestoreState
 from coframe.node.state.site_releases import SiteRelease
 from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import Version1AuditPolicy
@@ -21,11 +20,10 @@ from coframe.protocol.encoding import Message, encode_message, hash_message
 from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, Measurements, RoundReview
-from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
+from coframe.protocol.members import Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import VERSION_2_RECORDS, VERSION_3_RECORDS, VERSION_4_RECORDS
-from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
@@ -168,8 +166,6 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("node-directory", "keys/secrets.json"): NodeSecrets(SEED.hex(), "22" * 32),
     ("node-directory", "initial-records.json"): InitialRecords({"read_only": "restoring"}),
     ("node-directory", "GET /status"): MemberStatus("waiting", "5f", log_position=LogPosition(3, 41)),
-    ("backup", "POST /v1/restore/report"): HeadReport(ZERO_DIGEST, None, None, None),
-    ("backup", "restore/state"): RestoreState("44" * 32, 0, GENESIS, GENESIS),
     ("bundle", "manifest.json"): KEY.sign_message(BundleManifest(PoolHistory("11" * 32, (), ()), KEY.public_key)),
     ("credentials", "invitation.json"): Invitation(IDENTITY, "north", Role.SITE, "55" * 32),
     ("version-2", "RoundReport"): REPORT_2,
@@ -180,9 +176,6 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("version-4", "RoundResult"): KEY.sign_message(RESULT_4),
     ("proofs", "Cosignature"): KEY.sign_message(
         Cosignature(KEY.public_key, "auditor", KEY.public_key, 1, 1, RESULT_2.head_hash)
-    ),
-    ("proofs", "KeyCertificate"): KEY.sign_message(
-        KeyCertificate("north", KEY.public_key, KeyChange(1_800_000_000_000, 1))
     ),
     ("error-reports", "ErrorReport"): KEY.sign_message(ErrorReport(KEY.public_key, "north", KEY.public_key, SCORES)),
     ("error-reports", ".coframe-scores.json"): ScoreHistory("77" * 32, SCORES[:1]),

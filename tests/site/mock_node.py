@@ -14,7 +14,7 @@ from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import KeyCertificate, KeyChange, Member
+from coframe.protocol.members import Member
 from coframe.protocol.nodes import hash_node_urls
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
@@ -25,7 +25,6 @@ from coframe.protocol.pool_log import (
     WitnessReport,
 )
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
-from coframe.protocol.rollback import RollbackProof
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
@@ -54,7 +53,6 @@ class MockNode:
         self.targets: list[str] = []
         self.node_urls: list[str] | None = None  # None imitates a node without that endpoint.
         self.error_reports: list[Signed[ErrorReport]] | None = []  # None imitates a node without that endpoint.
-        self.rollback_proofs: list[RollbackProof] = []
         # Awaited with the name of each point in a request, such as commitment, upload, saved, answer or outcome.
         self.on_point: Callable[[str, web.Request], Awaitable[None]] | None = None
 
@@ -66,22 +64,17 @@ class MockNode:
                 web.get("/ready", self._get_readiness),
                 web.post("/v1/join", self._join_pool),
                 web.get("/v1/member", self._get_member),
-                web.post("/v1/recover-key", self._get_member),
-                web.get("/v1/member/certificate", self._get_certificate),
-                web.get("/v1/restore", self._reply_null),
                 web.get("/v1/readers", self._list_readers),
                 web.put("/v1/error-report", self._receive_error_report),
                 web.get("/v1/capacity", self._get_capacity),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
                 web.post("/v1/rounds/{round}/proof", self._get_proof),
-                web.get("/v1/checkpoint", self._reply_null),
                 web.post(LOG_SYNC_PATH, self._synchronize_log),
                 web.post(LOG_UPLOAD_PATH, self._receive_log),
                 web.post(RECOVERY_REVISIONS_PATH, self._receive_revisions),
                 web.put(RECOVERY_WEIGHTS_PATH + "/{digest}", self._receive_weights),
                 web.get("/v1/round", self._get_round),
-                web.post("/v1/rollback", self._receive_rollback_proof),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._get_node_urls),
                 web.get("/v1/time", self._get_time),
@@ -169,11 +162,6 @@ class MockNode:
         self.error_reports.append(decode_message(await request.read(), Signed[ErrorReport]))
         return build_reply(None)
 
-    async def _receive_rollback_proof(self, request: web.Request) -> web.Response:
-        self.rollback_proofs.append(decode_message(await request.read(), RollbackProof))
-        await self._pass_point("rollback", request)
-        return build_reply(False)
-
     async def _join_pool(self, request: web.Request) -> web.Response:
         decode_message(await request.read(), JoinRequest)
         await self._pass_point("join", request)
@@ -182,11 +170,6 @@ class MockNode:
     async def _get_member(self, request: web.Request) -> web.Response:
         (name,) = self.pool.roster.public_keys
         return build_reply(Member(name, public_key=request.headers["Authorization"].split()[1]))
-
-    async def _get_certificate(self, request: web.Request) -> web.Response:
-        (name,) = self.pool.roster.public_keys
-        certificate = KeyCertificate(name, request.headers["Authorization"].split()[1], KeyChange())
-        return build_reply(self.pool.key.sign_message(certificate))
 
     async def _refuse_endpoint(self, _: web.Request) -> web.Response:
         return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
@@ -197,9 +180,6 @@ class MockNode:
 
     async def _get_time(self, _: web.Request) -> web.Response:
         return build_reply(get_unix_time_ms())
-
-    async def _reply_null(self, _: web.Request) -> web.Response:
-        return build_reply(None)
 
     async def _list_readers(self, _: web.Request) -> web.Response:
         return build_reply([])

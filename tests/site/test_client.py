@@ -13,10 +13,9 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
-from coframe.site import follower
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
-from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
+from coframe.site.follower import BEST_WEIGHTS_COPY_COUNT, is_weights_replica
 from coframe.site.state import DirectoryLockedError, read_history, read_state
 from coframe.site.work_directory import get_work_directory
 from tests.site.mock_pool import wait_until
@@ -59,24 +58,6 @@ async def test_site_returns_to_its_first_node_after_training(pool, create_site):
         site.pool.connection.leave_node(0)
         await site.prepare_submission(current)
         assert site.pool.connection.node_index == 0
-
-
-async def test_delta_is_submitted_while_the_checkpoint_request_stalls(pool, create_site, monkeypatch):
-    may_reply, updated_directories = asyncio.Event(), []
-
-    async def update_checkpoint(_pool, directory):
-        await may_reply.wait()
-        updated_directories.append(directory)
-
-    monkeypatch.setattr(follower, "update_checkpoint", update_checkpoint)
-    async with create_site() as site:
-        pool.open_round()
-        running = asyncio.create_task(site.run_round())
-        await wait_until(lambda: pool.is_audited(1))
-        pool.end_round()
-        may_reply.set()
-        await running
-        assert updated_directories == [site.store.directory]
 
 
 def count_model_downloads(pool, nodes):
@@ -213,9 +194,7 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
 
 
 @pytest.mark.parametrize("is_in_round", [False, True])
-async def test_site_sends_its_head_to_a_pool_that_has_skipped_rounds_since_a_rollback(
-    pool, nodes, create_site, is_in_round
-):
+async def test_site_stops_at_a_pool_that_has_skipped_rounds_since_a_rollback(pool, create_site, is_in_round):
     pool.publish_revisions(2)
     head = pool.revisions[2]
     async with create_site() as site:
@@ -225,25 +204,7 @@ async def test_site_sends_its_head_to_a_pool_that_has_skipped_rounds_since_a_rol
         pool.end_round(is_published=False)
         with pytest.raises(ForkError, match="round 3 continues from revision 1"):
             await (site.apply_outcome(await site.wait_for_outcome(3)) if is_in_round else site.wait_for_round())
-    assert [proof.head.message for node in nodes for proof in node.rollback_proofs] == [head]
-
-
-async def test_fork_stops_the_site_although_no_node_answers_its_rollback_proof(pool, nodes, create_site, monkeypatch):
-    monkeypatch.setattr(follower, "FORK_REPORT_TIMEOUT_S", 0.1)
-
-    async def block_proof(name, _):
-        if name == "rollback":
-            await asyncio.Event().wait()
-
-    for node in nodes:
-        node.on_point = block_proof
-    pool.publish_revisions(2)
-    async with create_site() as site:
-        await follow_round(site)
-        rewind_pool(pool, 2)
-        pool.open_round()
-        with pytest.raises(ForkError):
-            await site.wait_for_round()
+        assert site.get_head() == head
 
 
 def count_report_downloads(pool, nodes):
@@ -292,9 +253,9 @@ async def test_low_quorum_and_open_deltas_need_consent(pool, create_site, config
 
 
 @pytest.mark.parametrize("roster_size", [1, 31, 32, 33, 400, 4000])
-def test_number_of_roster_copies_is_bounded(roster_size):
-    copy_count = sum(is_roster_replica(RosterEntry("0" * 64, index, roster_size)) for index in range(roster_size))
-    assert copy_count == min(roster_size, ROSTER_COPY_COUNT)
+def test_number_of_best_weights_copies_is_bounded(roster_size):
+    copy_count = sum(is_weights_replica(RosterEntry("0" * 64, index, roster_size)) for index in range(roster_size))
+    assert copy_count == min(roster_size, BEST_WEIGHTS_COPY_COUNT)
 
 
 async def test_revision_below_quorum_leaves_a_proof(pool, nodes, create_site):

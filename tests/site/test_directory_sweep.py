@@ -15,10 +15,8 @@ from coframe.client import connection
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.formats import get_round_format
 from coframe.protocol.authorization import verify_authorization
-from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.signatures import SigningKey
-from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.startup import run_site
 from coframe.site.state import read_state
@@ -87,7 +85,6 @@ async def test_site_recovers_from_damage_to_any_file_or_names_it(pool, nodes, si
     settings_path.write_text(f'fixed_frame = true\nexport_path = "model"\n{settings_path.read_text()}')
     await run_audited_round(pool, site_directory)
     await (interrupt_audit if is_in_audit else run_audited_round)(pool, site_directory)
-    save_checkpoint(site_directory, EncryptedCheckpoint("1" * 64, bytes(1000)))  # The mock nodes serve none.
     save_notice(site_directory, NoticeKind.LOGS, "The logs are unusable")
     shutil.copy(site_directory / "credentials.json", site_directory / "credentials.next.json")
     names = sorted(path.relative_to(site_directory) for path in site_directory.rglob("*") if path.is_file())

@@ -26,15 +26,12 @@ from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
-from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.declaration import load_settings
-from coframe.site.key_recovery import CERTIFICATE_FILE_NAME
 from coframe.site.log_contributor import LogContributor
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME
@@ -263,7 +260,6 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)
     frame = align_to_site_frame(site_directory, pool.config.model, pool_assets, pool.get_weights(1)).rotation
-    save_checkpoint(site_directory, EncryptedCheckpoint("1" * 64, bytes(1000)))  # The mock nodes serve none.
     intact_directory, generator = site_directory.rename(tmp_path / "intact"), random.Random(1)
     names = sorted(
         path.relative_to(intact_directory)
@@ -360,7 +356,7 @@ async def test_certificate_that_is_not_valid_yet_names_the_clock(site_directory,
     await stop_agent(agent)
 
 
-@pytest.mark.parametrize("writer", ["tempfile.TemporaryFile", "coframe.site.key_recovery.write_file_atomically"])
+@pytest.mark.parametrize("writer", ["tempfile.TemporaryFile", "coframe.client.log_file.write_record"])
 async def test_daemon_that_restarts_on_a_full_disk_takes_part_once_it_has_space(
     pool, site_directory, monkeypatch, writer
 ):
@@ -370,7 +366,7 @@ async def test_daemon_that_restarts_on_a_full_disk_takes_part_once_it_has_space(
         raise failures[0]
 
     await run_audited_round(pool, site_directory)
-    (site_directory / CERTIFICATE_FILE_NAME).unlink()
+    pool.log.append_entry()
     failures = []
     with monkeypatch.context() as patches:
         patches.setattr(writer, fail_to_write)

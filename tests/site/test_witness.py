@@ -10,11 +10,11 @@ from coframe.client.credentials import save_credentials
 from coframe.client.log_file import LogFile
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Role
 from coframe.protocol.pool_log import RecoveryNeeds, get_acknowledged_index, has_promised
 from coframe.protocol.signatures import SigningKey
 from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.status import read_status
-from coframe.site.work_directory import get_work_directory
 from tests.site.mock_pool import wait_until
 from tests.site.test_client import follow_round, run_audited_round
 
@@ -50,7 +50,7 @@ async def test_log_is_durable_before_it_is_acknowledged(pool, create_site, tmp_p
             assert {(report.promise, report.head) for report in pool.log.reports} == {(None, None)}
             patch.undo()
             await wait_for_acknowledgment(pool.log)
-            assert LogFile(get_work_directory(tmp_path)).read_log().entries == tuple(pool.log.entries)
+            assert LogFile(tmp_path, Role.SITE).read_log().entries == tuple(pool.log.entries)
 
 
 async def test_restarted_site_gives_its_log_and_weights_to_a_recovery(pool, create_site):
@@ -75,7 +75,7 @@ async def test_site_that_lost_its_log_abstains_until_it_has_one_again(pool, crea
     async with create_site() as site:
         await run_audited_round(pool, site)
         await wait_for_acknowledgment(pool.log)
-    path = LogFile(get_work_directory(tmp_path)).path
+    path = LogFile(tmp_path, Role.SITE).path
     if damage == "deleted":
         path.unlink()
     else:
@@ -209,6 +209,16 @@ async def test_discontinuity_keeps_a_head_that_follows_it(pool, create_site):
         assert site.get_head() == pool.revisions[3]
         assert site.store.state.discontinuities[0].abandoned_head is None
         assert site.store.state.record is not None
+
+
+async def test_files_of_earlier_releases_are_deleted_once_the_site_has_a_log(pool, create_site, tmp_path):
+    async with create_site() as site:
+        await wait_for_acknowledgment(pool.log)
+    paths = [tmp_path / ".coframe-checkpoint.json", site.store.work_directory / "roster.json"]
+    for path in paths:
+        path.write_text("{}")
+    async with create_site():
+        assert not any(path.exists() for path in paths)
 
 
 async def test_discontinuity_needs_the_root_key(pool, create_site):

@@ -9,7 +9,7 @@ from pathlib import Path
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 
 SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits only the delay of the command.
@@ -17,7 +17,7 @@ SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits 
 
 def create_witness(client: PoolClient, directory: Path) -> Witness:
     """An administrator's acknowledgment makes no entry final, so one with read-only credentials needs no file."""
-    return Witness(client, LogFile(directory) if os.access(directory, os.W_OK) else None)
+    return Witness(client, LogFile(directory, Role.ADMINISTRATOR) if os.access(directory, os.W_OK) else None)
 
 
 @asynccontextmanager
@@ -30,7 +30,10 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]
 
     async def run_witness() -> None:
         try:
-            if not LogFile(directory).path.exists() and (await client.get_member()).role != Role.ADMINISTRATOR:
+            if (
+                not LogFile(directory, Role.ADMINISTRATOR).path.exists()
+                and (await client.get_member()).role != Role.ADMINISTRATOR
+            ):
                 return
             async with create_witness(client, directory) as witness:
                 with suppress(CoframeError):
@@ -50,15 +53,3 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]
     finally:
         task.cancel()
         await asyncio.wait([task])
-
-
-async def store_log(client: PoolClient, directory: Path) -> None:
-    """Return once ``directory`` durably has the entries of every change that ``client`` has made."""
-    witness = Witness(client, LogFile(directory))
-    try:
-        await witness.synchronize_log()
-    except RefusalError as error:
-        if error.reason != Reason.NOT_FOUND:  # A pool of an earlier release has no log before `coframe pool upgrade`.
-            raise
-    finally:
-        await witness.close()

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
-from msgspec.structs import replace
 
 from coframe.client.absent_blobs import is_absent_from_majority
 from coframe.client.transport import PoolClient
@@ -31,6 +30,7 @@ from coframe.protocol.encoding import (
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import LOG_SYNC_PATH, LogSegment, LogUpdate, WitnessReport, check_segment
 from coframe.protocol.rounds import Revision, RoundReport
 from coframe.protocol.signatures import Signature, Signed, verify_message
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
@@ -48,7 +48,6 @@ MANIFEST_NAME = "backup.json"
 LOCK_FILE_NAME = ".backup.lock"
 # Each run hashes every record and required blob, and this many bytes of the other files of earlier runs.
 SCRUB_BYTES = 1 << 30
-MEMBER_READ_ATTEMPT_COUNT = 5
 
 
 class BackupManifest(HashedMessage, frozen=True):
@@ -63,6 +62,7 @@ class BackupManifest(HashedMessage, frozen=True):
     signature: Signature | UnsetType = UNSET  # The pool's, of a ``BackupState``. Releases before 0.4.0 gave none.
     expired_round: Count | UnsetType = UNSET  # This and the next field are those of ``BackupState``.
     retention_round_count: Count | UnsetType = UNSET
+    log: LogSegment | UnsetType = UNSET  # Releases before 0.5.0 had none.
 
     def verify_signature(self) -> None:
         """Raise ``IntegrityError`` if the manifest has a signature that does not match."""
@@ -73,8 +73,13 @@ class BackupManifest(HashedMessage, frozen=True):
             signed = Signed(state, self.signature)
             try:
                 self.history.trust_root.verify_message(signed)
+                if self.log is not UNSET:
+                    self.history.trust_root.verify_message(self.log.head)
+                    check_segment(self.log, self.history.pool)
             except RefusalError as error:
-                raise IntegrityError("the backup's members or settings are not those that the pool signed") from error
+                raise IntegrityError(
+                    "the backup's members, settings or log are not those that the pool signed"
+                ) from error
 
 
 class _ManifestFile(Message, frozen=True):
@@ -278,51 +283,27 @@ class _BlobCopier:
         await self.save_blobs(_list_config_blobs(self._directory, config))
 
 
-async def _fetch_opened_round(client: PoolClient) -> int:
-    record = (await client.get_round()).record
-    return record.message.round_number if record else 0
-
-
 async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature]:
     signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
     return verify_message(signed, client.credentials.identity.pool_id), signed.signature
 
 
-async def _fetch_read_only_message(client: PoolClient) -> str | None:
-    try:
-        await client.request("GET", f"{BACKUP_STATE_PATH}?writable=1", object)
-    except RefusalError as error:
-        if error.reason is Reason.CONFLICT:
-            return error.message
-        raise
-    return None
-
-
-async def _fetch_restorable_history(client: PoolClient, directory: Path) -> PoolHistory:
-    history = await fetch_history(client)
-    # After the history: a pool on old disks becomes read-only before it aborts its open round.
-    if (message := await _fetch_read_only_message(client)) is not None:
-        if (directory / MANIFEST_NAME).exists():
-            raise CoframeError(f"the backup in {directory} is unchanged, because {message}")
-        # A first backup may be the only way to recover. The aborted round may have published before the rollback.
-        if history.results and (skip := history.results[-1].message.skip) and skip.reason is Reason.ROUND_ABORTED:
-            history = replace(history, results=history.results[:-1])
-    with locate_errors(f"this backup could not be restored, so any earlier one in {directory} is unchanged"):
-        await asyncio.to_thread(check_chain, history)
-    return history
+async def _fetch_log(client: PoolClient) -> LogSegment:
+    update = await client.request("POST", LOG_SYNC_PATH, LogUpdate, WitnessReport(None, None))
+    if update.segment is None:
+        raise UnavailableError("the pool's nodes restarted during the backup, so any earlier backup is unchanged")
+    await client.verify_signatures(update.segment.head)
+    check_segment(update.segment, client.credentials.identity.pool_id)
+    return update.segment
 
 
 async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: bool) -> BackupManifest:
-    if await client.request("GET", "/v1/admin/restore", object) is not None:
-        raise CoframeError("the restored pool has not recovered its state yet; run `coframe pool reconcile` first")
-    # A restore orders the members and settings among checkpoints and rosters by ``opened_round``. If a round opens
-    # during every attempt, the earlier number makes it prefer those.
-    for _ in range(MEMBER_READ_ATTEMPT_COUNT):
-        state, signature = await _fetch_backup_state(client)
-        if await _fetch_opened_round(client) == state.opened_round:
-            break
+    state, signature = await _fetch_backup_state(client)
+    history = await fetch_history(client)
+    with locate_errors(f"this backup could not be restored, so any earlier one in {directory} is unchanged"):
+        await asyncio.to_thread(check_chain, history)
     return BackupManifest(
-        await _fetch_restorable_history(client, directory),
+        history,
         state.members,
         state.settings,
         state.opened_round,
@@ -330,6 +311,7 @@ async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: 
         signature=signature,
         expired_round=state.expired_round,
         retention_round_count=state.retention_round_count,
+        log=await _fetch_log(client),  # Last, so that a restore never adopts a log that is behind the history.
     )
 
 

@@ -1,5 +1,6 @@
-"""Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
+"""Builds the node directories of a restored pool. Like any pool that starts, it resumes once its sites answer."""
 
+import dataclasses
 import secrets
 import shutil
 from collections.abc import Collection
@@ -25,24 +26,23 @@ from coframe.admin.pool_directory import (
 )
 from coframe.admin.restored_blobs import BlobPlacement
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.log_file import LogFile
 from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
+from coframe.node.recovery.restore import build_restore_records
 from coframe.node.settings import SETTINGS_FILE_NAME, save_node_set_hashes
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
-from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
-from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
-from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.members import KeyChange, Member, Role
+from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import LogSegment, WitnessLog
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
-from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
-from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import (
     PRIVATE_FILE_MODE,
     create_directory,
@@ -50,36 +50,28 @@ from coframe.storage.files import (
     write_files,
 )
 
-READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 FIRST_SIGNING_FORMAT_VERSION = 4  # It needs release 0.4.0, the first that signs backups.
 
 
-def _choose_administrator(
-    members: Collection[Member], credentials: Credentials, opened_round: int
-) -> tuple[Credentials, Member]:
+def _choose_administrator(members: Collection[Member], credentials: Credentials) -> tuple[Credentials, Member]:
     """Return the credentials for the restored ``admin/``, and their member record.
 
-    A key that is not an administrator's among ``members`` could not reconcile the pool. It may have been rotated after
-    the backup or revoked before it, so it is replaced with a new key and not enrolled.
+    A key that is not an administrator's among ``members`` may have been rotated after the backup or revoked before it,
+    so it is replaced with a new key and not enrolled.
     """
     for member in members:
-        if (member.public_key, member.role, member.is_revoked) == (
-            credentials.key.public_key,
-            Role.ADMINISTRATOR,
-            False,
-        ):
+        if member.is_active_administrator and member.public_key == credentials.key.public_key:
             return credentials, member
-    # The new key must outrank the ``KeyCertificate`` of every earlier key of this member.
-    times_ms = [member.get_key_change().time_ms + 1 for member in members if member.name == credentials.name]
-    key, key_change = SigningKey.generate(), KeyChange(max([get_unix_time_ms(), *times_ms]), opened_round)
-    administrator = Member(credentials.name, Role.ADMINISTRATOR, key.public_key, key_change=key_change)
-    return Credentials(credentials.identity, credentials.name, key), administrator
+    key = SigningKey.generate()
+    return dataclasses.replace(credentials, key=key), Member(credentials.name, Role.ADMINISTRATOR, key.public_key)
 
 
-def _recover_members(backup: Backup, checkpoint: Checkpoint | None) -> Collection[Member]:
-    members = {member.name: member for member in backup.manifest.members}
-    is_newer = checkpoint is not None and checkpoint.opened_round >= backup.manifest.opened_round
-    return merge_members(members, checkpoint.members if checkpoint and is_newer else ()).values()
+def _choose_log(backup: Backup, stored: WitnessLog) -> LogSegment | None:
+    """Return the later of the backup's log and the administrator's. The sites may supply a still later one."""
+    logs = [backup.manifest.log or None, stored.head and LogSegment(stored.head, stored.entries)]
+    return max(
+        (log for log in logs if isinstance(log, LogSegment)), key=lambda log: log.head.message.position, default=None
+    )
 
 
 def _has_signing_format(backup: Backup) -> bool:
@@ -93,25 +85,21 @@ def _has_signing_format(backup: Backup) -> bool:
 
 
 def build_initial_records(
-    backup: Backup, recovered: Collection[Member], administrator: Member, expired_round: int
+    backup: Backup, log: LogSegment | None, administrator: Member, expired_round: int
 ) -> InitialRecords:
     manifest, report = backup.manifest, backup.read_last_report()
-    members = {member.name: member for member in (*map(revoke_reader, recovered), administrator)}.values()
-    others = sorted({item.name for item in recovered if item.is_active_administrator} - {administrator.name})
+    # Readers see every delta, and without a log nothing shows which of them were revoked after the backup.
+    known = (
+        replace(item, is_revoked=True) if log is None and item.role is not Role.SITE else item
+        for item in manifest.members
+    )
+    members = {member.name: member for member in (*known, administrator)}.values()
     revisions = [signed.message for signed in manifest.history.revisions]
     results = [signed.message for signed in manifest.history.results]
     head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None
     messages: dict[str, Message] = {
         ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result),
         ledger.SETTINGS_KEY: manifest.settings,
-        ledger.RESTORE_KEY: RestoreState(
-            secrets.token_hex(32),
-            manifest.opened_round,
-            head,
-            backup.get_base_revision(),
-            backup_settings=manifest.settings,
-            other_administrators=tuple(others),
-        ),
         **{ledger.format_numbered_key(ledger.REVISION_PREFIX, item.number): item for item in revisions},
         **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
         **{ledger.MEMBER_PREFIX + member.name: member for member in members},
@@ -122,7 +110,10 @@ def build_initial_records(
         records[EXPIRED_ROUND_KEY] = str(expired_round)
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
-    return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON})
+    recovery_records = build_restore_records(log, head.number, members)
+    if administrator not in manifest.members:
+        recovery_records |= build_held_record(HeldChange(None, administrator=administrator))
+    return InitialRecords(records | {key: value.decode() for key, value in recovery_records.items()})
 
 
 def _list_incomplete_output(output_directory: Path, pool_directory: Path, pool: str) -> list[Path]:
@@ -182,15 +173,13 @@ def restore_pool(
             "have been changed; if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
     all_settings = read_target_settings(pool_directory, node_count)
-    data_key = DataKey(0, bytes.fromhex(first_node.load_secrets().signing_key))
-    encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
-    members = _recover_members(backup, decrypt_checkpoint(data_key, encrypted) if encrypted else None)
+    stored_log = LogFile(pool_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).read_log()
     credentials, administrator = _choose_administrator(
-        members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.manifest.opened_round
+        backup.manifest.members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME)
     )
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
-    initial_records = build_initial_records(backup, members, administrator, expired_round)
+    initial_records = build_initial_records(backup, _choose_log(backup, stored_log), administrator, expired_round)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
@@ -207,8 +196,7 @@ def restore_pool(
     save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
     if expects_signature or backup.manifest.signature is not UNSET:
         record_signed_backups(output_directory / ADMIN_DIRECTORY_NAME)
-    if encrypted is not None:
-        save_checkpoint(output_directory / ADMIN_DIRECTORY_NAME, encrypted)
+    LogFile(output_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_blob_directory(directory, settings.node_index)

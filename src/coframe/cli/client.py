@@ -11,20 +11,20 @@ from urllib.parse import urlencode
 
 import click
 
-from coframe.admin.administrator_log import follow_log, store_log
+from coframe.admin.administrator_log import follow_log
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.client.credentials import load_credentials
 from coframe.client.network_settings import NetworkSettings, build_client_options, load_network_settings
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import store_log
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
-from coframe.protocol.members import PoolIdentity
+from coframe.protocol.members import PoolIdentity, Role
 from coframe.protocol.rounds import Revision
-from coframe.site.checkpoint_file import update_checkpoint
 from coframe.site.enrollment import complete_key_change
-from coframe.site.key_recovery import recover_key
 
 RETRY_TIMEOUT_S = 15.0
+FINALITY_TIMEOUT_S = 2.0
 
 T = TypeVar("T")
 
@@ -53,7 +53,7 @@ def run_with_client(
     credentials = load_credentials(directory)
 
     async def run_operation(options: ClientOptions) -> T:
-        current, has_recovered_key = credentials, False
+        current = credentials
         while True:
             async with PoolClient(current, options) as client:
                 try:
@@ -63,9 +63,6 @@ def run_with_client(
                     is_refused = isinstance(error, RefusalError) and error.reason == Reason.UNAUTHENTICATED
                     if not (is_refused or is_repeatable):
                         raise
-                    if is_refused and not has_recovered_key and await recover_key(client, directory):
-                        has_recovered_key = True
-                        continue
                     with nullcontext() if is_refused else suppress(CoframeError):  # It must not hide another error.
                         await complete_key_change(directory, options)  # It also waits for a rotation in progress.
                     if (current := load_credentials(directory)).key.public_key == client.credentials.key.public_key:
@@ -74,16 +71,26 @@ def run_with_client(
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
 
 
-def run_with_checkpoint(directory: Path, operation: Callable[[PoolClient], Awaitable[T]]) -> T:
-    """Change the members or the settings, and keep the result in ``directory``, so that a restore recovers it."""
+def run_with_log(directory: Path, operation: Callable[[PoolClient], Awaitable[T]], awaits_sites: bool = False) -> T:
+    """Make an administrator's change, and keep its log entry in ``directory``.
+
+    With ``awaits_sites``, also say whether enough sites have stored the entry for it to survive any loss of the disks.
+    """
 
     async def run_operation(client: PoolClient) -> T:
         result = await operation(client)
         try:
-            await update_checkpoint(client, directory)
-            await store_log(client, directory)
+            is_final = await store_log(client, directory, Role.ADMINISTRATOR, FINALITY_TIMEOUT_S * awaits_sites)
         except (CoframeError, OSError) as error:
-            click.echo(f"warning: the change is made, but only the sites keep it for a restore: {error}", err=True)
+            click.echo(f"warning: the change is made, but {directory} has no copy of it: {error}", err=True)
+        else:
+            if awaits_sites and is_final:
+                click.echo("The sites have stored the change, so no restore or snapshot can undo it.", err=True)
+            elif awaits_sites:
+                message = (
+                    "Too few sites have stored the change so far. Until they have, a restore or a snapshot keeps it"
+                )
+                click.echo(f"{message} only if a command runs with {directory} before the pool resumes.", err=True)
         return result
 
     return run_with_client(directory, run_operation)

@@ -19,6 +19,7 @@ from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.signatures import Signed
 from coframe.replay.bundle import Bundle
+from coframe.replay.discontinuities import describe_discontinuity
 from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.member_replay import (
     Expectations,
@@ -116,6 +117,8 @@ def replay_history(
 def _print_summary(summary: ReplaySummary, as_json: bool) -> None:
     if summary.lost_rounds:
         click.echo(f"warning: {describe_lost_rounds(summary)}", err=True)
+    for discontinuity in summary.discontinuities:
+        click.echo(f"warning: the pool has a discontinuity: {describe_discontinuity(discontinuity)}", err=True)
     if as_json:
         print_json(summary)
         return

@@ -27,7 +27,6 @@ from coframe.protocol.authorization import (
 from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.releases import RELEASE_HEADER, parse_release
-from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.routing import (
     PREFERRED_NODE_HEADER,
@@ -64,7 +63,6 @@ class ClientState:
         self.monitor = options.monitor or NodeMonitor(credentials.identity, options.proxy, options.no_proxy)
         self.node_release: str | None = None  # As the latest reply reports it.
         self.idle_timeout_s = MAX_IDLE_S
-        self.on_start_check: Callable[[str], None] | None = None  # Gets the ID of each check that a reply names.
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -184,9 +182,6 @@ class Attempt:
             self._client.monitor.record_advice(response.headers)
             self.preferred_nodes = parse_node_indices(response.headers.get(PREFERRED_NODE_HEADER, ""))
             self._client.node_release = parse_release(response.headers.get(RELEASE_HEADER))
-            check_id = response.headers.get(START_CHECK_HEADER, "")
-            if self._client.on_start_check is not None and check_id.isascii() and check_id.isalnum():
-                self._client.on_start_check(check_id)
             await self._read_reply(request, response, exchange)
 
     def _check_request_digest(self, response: aiohttp.ClientResponse, expected_digest: str) -> None:

@@ -5,11 +5,13 @@ from pathlib import Path
 
 import structlog
 
+from coframe.protocol.members import Role
 from coframe.protocol.pool_log import WitnessLog
 from coframe.storage.files import lock_file
 from coframe.storage.record_file import CorruptFileError, read_record, write_record
 
-LOG_FILE_NAME = ".coframe-log.json"
+# A site's file has another name, since only its daemon may make a promise with it.
+LOG_FILE_NAMES = {Role.ADMINISTRATOR: ".coframe-log.json", Role.SITE: ".coframe-site-log.json"}
 
 logger = structlog.get_logger()
 
@@ -17,8 +19,8 @@ logger = structlog.get_logger()
 class LogFile:
     """Processes may share it, as an administrator's commands do. ``is_expected`` says that it was written before."""
 
-    def __init__(self, directory: Path, is_expected: bool = False) -> None:
-        self.path = directory / LOG_FILE_NAME
+    def __init__(self, directory: Path, role: Role, is_expected: bool = False) -> None:
+        self.path = directory / LOG_FILE_NAMES[role]
         self._is_expected = is_expected
 
     def read_log(self) -> WitnessLog:

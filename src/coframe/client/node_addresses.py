@@ -21,7 +21,6 @@ async def follow_node_urls(client: PoolClient, directory: Path) -> None:
     """Keep the addresses of ``client`` and of the credentials in ``directory`` current. Runs until it is cancelled."""
     options, known_hash = replace(client.connection.options, retry_timeout_s=None, observer=None), ""
     async with PoolClient(client.credentials, options) as poller:
-        poller.connection.on_start_check = client.connection.on_start_check  # A site that trains sends nothing else.
         while True:
             try:
                 poller.connection.set_node_urls(client.connection.node_urls)

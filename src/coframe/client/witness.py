@@ -5,16 +5,18 @@ import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
 from typing import Self
 
 import structlog
 from msgspec.structs import replace
 
-from coframe.client.log_file import LogFile
+from coframe.client.log_file import LOG_FILE_NAMES, LogFile
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import Notifier
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.members import Role
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
     LOG_UPLOAD_PATH,
@@ -49,6 +51,7 @@ class Witness:
         self.log = WitnessLog() if file is None else file.read_log()  # Only ever what is durable.
         self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
         self.changes = Notifier()
+        self.supply_lock = asyncio.Lock()  # Held while headers or weights are uploaded.
         self._client, self._file, self._supply_data = client, file, supply_data
         monitor = client.connection.monitor
         options = dataclasses.replace(
@@ -60,14 +63,23 @@ class Witness:
         self._task: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
-        self._task = asyncio.create_task(self._follow_log())
+        self.start()
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def start(self) -> None:
+        if self._task is None or self._task.cancelling():
+            self._task = asyncio.create_task(self._follow_log())
+
+    def stop(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+
     async def close(self) -> None:
-        if self._task is not None and self._task.cancel():
+        self.stop()
+        if self._task is not None:
             await asyncio.wait([self._task])
         await self._pool.close()
 
@@ -120,7 +132,8 @@ class Witness:
             await asyncio.sleep(MIN_POLL_INTERVAL_S)  # The node may not have seen the upload yet.
         elif update.needs is not None and (request := (update.claim.message.epoch, update.needs)) != supplied:
             if self._supply_data is not None:
-                await self._supply_data(self._pool, update.needs)
+                async with self.supply_lock:
+                    await self._supply_data(self._pool, update.needs)
             self._supplied = request
         return update.is_log_requested or self.log.build_report() != log.build_report() or self._supplied != supplied
 
@@ -165,3 +178,26 @@ class Witness:
                 raise
             self.log = updated
         self.changes.notify()
+
+
+async def store_log(client: PoolClient, directory: Path, role: Role, finality_timeout_s: float = 0.0) -> bool:
+    """Durably store the entries of every change that ``client`` has made, so that it can give them to a recovery.
+
+    Return whether they are final within ``finality_timeout_s``. An auditor keeps no log.
+    """
+    if role not in LOG_FILE_NAMES:
+        return False
+    witness, deadline = Witness(client, LogFile(directory, role)), time.monotonic() + finality_timeout_s
+    try:
+        await witness.synchronize_log()
+        index = 1 if witness.log.head is None else witness.log.head.message.index
+        while 0 < witness.log.final_index < index and time.monotonic() < deadline:  # At 0, no site is a witness yet.
+            await asyncio.sleep(MIN_POLL_INTERVAL_S)
+            await witness.synchronize_log()
+        return witness.log.final_index >= index
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:  # A pool of an earlier release has no log before `coframe pool upgrade`.
+            raise
+        return False
+    finally:
+        await witness.close()

@@ -4,9 +4,9 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, nullcontext
 
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member, Role
 
 # Each limit holds for one member on one API worker. A site needs about 10 requests a round, 2 of them at a time.
@@ -19,6 +19,9 @@ ERROR_REPORT_BURST = 16
 LARGE_DOWNLOAD_SIZE = 16 << 20
 CONCURRENT_LARGE_DOWNLOADS = 2
 CONCURRENT_SMALL_DOWNLOADS = 6
+MAX_UNQUEUED_UPLOAD_SIZE = 64 << 10
+MIN_UPLOAD_BYTES_PER_S = 100_000
+UPLOAD_GRACE_PERIOD_S = 30.0
 
 
 class TokenBucket:
@@ -96,3 +99,34 @@ class DownloadQueue:
                 await stack.enter_async_context(self._site_locks[member.name])
             await stack.enter_async_context((self._large if size > LARGE_DOWNLOAD_SIZE else self._small)[member.role])
             yield
+
+
+class UploadPermits:
+    """Bounds the memory of the uploads to a recovery, in which every site offers the same data at once.
+
+    One large upload may be as slow as any request body. A second has a timeout, so the first cannot block all sites.
+    Callers that are no unrevoked members have permits of their own, since no revocation can stop them.
+    """
+
+    def __init__(self) -> None:
+        self._untimed: dict[bool, asyncio.Semaphore] = defaultdict(asyncio.Semaphore)
+        self._timed: dict[bool, asyncio.Semaphore] = defaultdict(asyncio.Semaphore)
+        self._uploading_keys: set[str] = set()
+
+    @asynccontextmanager
+    async def admit_upload(self, public_key: str, size: int, is_member: bool) -> AsyncIterator[None]:
+        if public_key in self._uploading_keys:
+            raise RefusalError(Reason.RATE_LIMITED, f"key {public_key} has another upload in progress")
+        permit, timeout_s = None, None
+        if size > MAX_UNQUEUED_UPLOAD_SIZE:
+            permit = self._untimed[is_member]
+            if permit.locked():
+                permit, timeout_s = self._timed[is_member], UPLOAD_GRACE_PERIOD_S + size / MIN_UPLOAD_BYTES_PER_S
+        self._uploading_keys.add(public_key)
+        try:
+            async with permit or nullcontext(), asyncio.timeout(timeout_s):
+                yield
+        except TimeoutError:
+            raise UnavailableError(f"the upload of {size} bytes timed out") from None
+        finally:
+            self._uploading_keys.remove(public_key)

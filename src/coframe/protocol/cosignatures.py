@@ -2,7 +2,9 @@
 
 from typing import Literal
 
-from coframe.protocol.encoding import Count, Digest, HashedMessage
+from msgspec import UNSET, UnsetType
+
+from coframe.protocol.encoding import Count, Digest, HashedMessage, PositiveCount
 from coframe.protocol.members import MemberName
 
 
@@ -19,3 +21,4 @@ class Cosignature(HashedMessage, frozen=True):
     head_hash: Digest
     unchecked_round_count: Count = 0  # Rounds up to ``round_number`` that the auditor did not recompute.
     version: Literal[2] = 2
+    discontinuity_count: PositiveCount | UnsetType = UNSET  # Those that precede it. A later one can abandon its head.

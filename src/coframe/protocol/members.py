@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, derive_bytes, encode_message
+from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, encode_message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
 Salt = Annotated[str, msgspec.Meta(min_length=64)]
@@ -49,17 +49,6 @@ class KeyChange(Message, frozen=True):
     round_number: Count = 0  # The newest round that had opened.
 
 
-class KeyCertificate(HashedMessage, frozen=True):
-    """Signed by the pool. It lets a member recover its key in a pool that was restored from an older backup."""
-
-    hash_domain = "KeyCertificate"
-
-    name: MemberName
-    public_key: Digest
-    key_change: KeyChange
-    version: Literal[2] = 2
-
-
 class Member(Message, frozen=True):
     name: MemberName
     role: Role = Role.SITE
@@ -68,10 +57,7 @@ class Member(Message, frozen=True):
     is_revoked: bool = False
     reinstated_round: Count = 0  # A suspension for an offense up to and including this round is lifted.
     version: Literal[1] = 1
-    key_change: KeyChange | UnsetType = UNSET  # Set by the nodes; UNSET for a member's first key.
-
-    def get_key_change(self) -> KeyChange:
-        return KeyChange() if self.key_change is UNSET else self.key_change
+    key_change: KeyChange | UnsetType = UNSET  # Releases 0.2.0 to 0.4.0 stored it. Nothing reads it.
 
     @property
     def is_active_site(self) -> bool:

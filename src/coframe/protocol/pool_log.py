@@ -15,6 +15,7 @@ from coframe.protocol.signatures import Signed
 
 LOG_SYNC_PATH = "/v1/log/sync"
 LOG_UPLOAD_PATH = "/v1/log/entries"
+DISCONTINUITIES_PATH = "/v1/discontinuities"
 RECOVERY_REVISIONS_PATH = "/v1/recovery/revisions"
 RECOVERY_WEIGHTS_PATH = "/v1/recovery/weights"
 MAX_SEGMENT_SIZE = 64 << 20  # Encoded. It is a client's limit for a reply, so any stored log can be sent back.

@@ -8,6 +8,7 @@ from coframe.protocol.api import Phase
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
+from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.rounds import RefusedAttempt
 from coframe.protocol.site_errors import SiteErrorSummary
 
@@ -202,3 +203,4 @@ class PoolStatus(Struct, frozen=True):
     release_counts: dict[str, int] = {}  # Of the enrolled sites.
     site_errors: SiteErrorSummary = SiteErrorSummary()  # Of the head revision, as the sites report them.
     progress_notices: list[str] = []  # Those of ``notices`` that report no fault.
+    recovery: RecoveryStatus = RecoveryStatus()

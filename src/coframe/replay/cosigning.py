@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.client.credentials import Credentials
@@ -10,7 +11,9 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.replay.discontinuities import is_abandoned
 from coframe.replay.history_checks import check_chain, locate_errors, require_equal
 from coframe.replay.pool_history import PoolHistory, fetch_history
 from coframe.replay.verification import ReplaySummary
@@ -54,12 +57,18 @@ async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory,
         cosignature = Cosignature(
             *signer, summary.last_round, summary.head_revision, summary.head_hash, unchecked_count
         )
+        cosignature = replace(cosignature, discontinuity_count=len(summary.discontinuities) or UNSET)
         signed = credentials.key.sign_message(cosignature)
         # The file precedes the publication, so that the auditor never signs both sides of a fork.
         write_file_atomically(directory / COSIGNATURE_FILE_NAME, encode_message(signed))
     if signed.message.public_key == credentials.key.public_key:
         await client.put_cosignature(signed)
     return signed.message
+
+
+def is_cosignature_abandoned(discontinuities: Sequence[Discontinuity], cosignature: Cosignature) -> bool:
+    later = discontinuities[cosignature.discontinuity_count or 0 :]
+    return is_abandoned(later, cosignature.head_revision, cosignature.round_number)
 
 
 async def check_cosignature(
@@ -73,6 +82,8 @@ async def check_cosignature(
     with locate_errors(f"the cosignature of auditor {signed.message.auditor!r}"):
         cosignature = verify_message(signed, signed.message.public_key)
         require_equal("the pool", cosignature.pool, history.pool)
+        if is_cosignature_abandoned(history.list_discontinuities(), cosignature):
+            return replace(cosignature, round_number=0, unchecked_round_count=0)
         round_number, revisions = cosignature.round_number, history.revisions
         if round_number > history.last_round:
             if client is None or not await client.list_results(round_number, 1):

@@ -14,12 +14,13 @@ from coframe.protocol.signatures import Signed
 from coframe.replay.cosigning import (
     check_cosignature,
     cosign_head,
+    is_cosignature_abandoned,
     list_uncosigned_rounds,
     load_own_cosignature,
     require_auditors,
 )
 from coframe.replay.history_checks import check_chain
-from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_discontinuities, fetch_history
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
 from coframe.replay.verification import ReplaySummary, replay_live_history, summarize_history
@@ -68,6 +69,8 @@ async def resume_replay(client: PoolClient, directory: Path, expectations: Expec
     if (await client.get_member()).role != Role.AUDITOR:  # Only an auditor's file records the member's own replay.
         return 0
     if (signed := load_own_cosignature(directory, credentials)) is None or not signed.message.round_number:
+        return 0
+    if is_cosignature_abandoned([item.message for item in await fetch_discontinuities(client)], signed.message):
         return 0
     round_number = signed.message.round_number
     if not await client.list_results(round_number, 1):

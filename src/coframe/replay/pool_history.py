@@ -2,10 +2,14 @@
 
 from collections.abc import Callable
 
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
+
 from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
+from coframe.protocol.pool_log import DISCONTINUITIES_PATH, Discontinuity
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustRoot
@@ -20,6 +24,10 @@ class PoolHistory(Message, frozen=True):
     pool: Digest
     revisions: tuple[Signed[Revision], ...]
     results: tuple[Signed[RoundResult], ...]
+    discontinuities: tuple[Signed[Discontinuity], ...] | UnsetType = UNSET  # All of the pool's, if it has any.
+
+    def list_discontinuities(self) -> list[Discontinuity]:
+        return [signed.message for signed in self.discontinuities or ()]
 
     @property
     def trust_root(self) -> TrustRoot:
@@ -74,4 +82,9 @@ async def fetch_history(client: PoolClient, first_round: int = 1, last_round: in
     revisions = await client.list_revisions(0, revision_count)
     if len(revisions) < revision_count:
         raise UnavailableError(f"the node has {len(revisions)} revisions, expected {revision_count}")
-    return PoolHistory(client.credentials.identity.pool_id, tuple(revisions), tuple(results))
+    history = PoolHistory(client.credentials.identity.pool_id, tuple(revisions), tuple(results))
+    return replace(history, discontinuities=await fetch_discontinuities(client) or UNSET)
+
+
+async def fetch_discontinuities(client: PoolClient) -> tuple[Signed[Discontinuity], ...]:
+    return await client.request("GET", DISCONTINUITIES_PATH, tuple[Signed[Discontinuity], ...])

@@ -16,6 +16,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.rounds import Receipt, RoundResult, Submission
+from coframe.replay.discontinuities import check_discontinuities, is_abandoned
 from coframe.replay.history_checks import (
     check_chain,
     check_previous_update,
@@ -41,11 +42,11 @@ class SiteReplay:
         self._client, self._name = client, client.credentials.name
         state = read_state(directory)
         self._head = state.head.message if state.head else None
-        entries, self._record = read_history(directory).entries, state.record.message if state.record else None
+        self._record = state.record.message if state.record else None
+        self._applied_discontinuities = [item.discontinuity for item in state.discontinuities or ()]
+        entries = [entry for entry in read_history(directory).entries if not entry.is_abandoned]
         receipts = [entry.receipt for entry in (*entries, state.pending) if entry]
-        self._last_ended_round = max(
-            (item.receipt.message.round_number for item in entries if item.receipt is not None), default=0
-        )
+        self._ended_rounds = {entry.round_number: entry.revision or 0 for entry in entries if entry.receipt is not None}
         self._corrupt_history_path = get_work_directory(directory) / CORRUPT_HISTORY_FILE_NAME
         self._omissions: list[str] = []
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
@@ -59,6 +60,8 @@ class SiteReplay:
     ) -> ReplaySummary:
         """``is_complete`` says that the pool presented ``history`` as reaching its newest round."""
         check_chain(history)
+        check_discontinuities(history)
+        self._omit_abandoned_state(history)
         if is_complete:
             await self._check_newest_rounds(history)
         recomputer.omit_withheld_episodes()
@@ -75,11 +78,25 @@ class SiteReplay:
             require_equal(f"revision {head.number}, which the site holds,", actual_hash, hash_message(head))
         return summary
 
+    def _omit_abandoned_state(self, history: PoolHistory) -> None:
+        """A site that has not run since a discontinuity still has the head and the receipts that it abandoned."""
+        later = [item for item in history.list_discontinuities() if item not in self._applied_discontinuities]
+        if (head := self._head) is not None and is_abandoned(later, head.number, 0):
+            self._omissions.append(f"the site's revision {head.number} ({hash_message(head)[:16]}), which is abandoned")
+            self._head = None
+        if self._record is not None and is_abandoned(later, 0, self._record.round_number):
+            self._record = None
+        for number in [
+            number for number in self._receipts if is_abandoned(later, self._ended_rounds.get(number, 0), number)
+        ]:
+            del self._receipts[number]
+            self._ended_rounds.pop(number, None)
+
     async def _check_newest_rounds(self, history: PoolHistory) -> None:
         """Raise ``IntegrityError`` if the pool lacks a round that the site has a receipt or the signed record of."""
-        if self._last_ended_round > history.last_round:
+        if (last_ended_round := max(self._ended_rounds, default=0)) > history.last_round:
             raise IntegrityError(
-                f"the site has a receipt of round {self._last_ended_round}, which had ended, but the pool's history "
+                f"the site has a receipt of round {last_ended_round}, which had ended, but the pool's history "
                 f"ends with round {history.last_round}"
             )
         if (stored := self._record) is None or stored.round_number <= history.last_round:

@@ -14,8 +14,10 @@ from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult, select_accepted
 from coframe.replay.bundle import Bundle
+from coframe.replay.discontinuities import check_discontinuities
 from coframe.replay.history_checks import (
     check_chain,
     check_commitments,
@@ -57,6 +59,7 @@ class ReplaySummary(Message, frozen=True):
     revision_hashes: tuple[str, ...]  # By revision number, from the genesis.
     unchecked: tuple[str, ...] = ()  # What else this replay could not recompute.
     cosigned_rounds: dict[str, int] = {}  # noqa: RUF012  # By auditor: the last round of its verified cosignature.
+    discontinuities: tuple[Discontinuity, ...] = ()
 
     @property
     def last_round(self) -> int:
@@ -124,6 +127,7 @@ async def replay_history(
 ) -> ReplaySummary:
     """Check the chain and each report, then call ``check_round``, which by default recomputes all deltas."""
     check_chain(history)
+    check_discontinuities(history)
     check_round = check_round or partial(recompute_all_deltas, len(history.results))
     if previous is None:
         for blob in list_genesis_blobs(history):
@@ -163,6 +167,7 @@ def summarize_history(
         head_hash=revision_hashes[-1],
         revision_hashes=revision_hashes,
         unchecked=tuple(unchecked),
+        discontinuities=tuple(history.list_discontinuities()),
     )
 
 

@@ -28,19 +28,16 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Revision
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
-from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
 from coframe.site.declaration import SettingsMonitor, commit_start_settings, pin_disclosure_policy
 from coframe.site.disclosure_policy import check_submission
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
 from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
-from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
 from coframe.site.manifest import read_manifest
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
-from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import describe_revision
@@ -57,22 +54,15 @@ LOADING_LOG_INTERVAL_S = 60.0
 logger = structlog.get_logger()
 
 
-async def poll_pool(
-    credentials: Credentials, directory: Path, options: ClientOptions, report_lock: asyncio.Lock
-) -> None:
-    """Watch for a restore, full disks and a new checkpoint, which open no round. Runs until it is cancelled."""
+async def poll_capacity(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
+    """Watch for full disks, which open no round. Runs until it is cancelled."""
     async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
         while True:
             try:
                 pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
-                async with report_lock:
-                    is_restoring = await report_head(pool, directory)
-                if not is_restoring:
-                    await record_pool_capacity(pool, directory)
-                    if (directory / CHECKPOINT_FILE_NAME).exists():
-                        await update_checkpoint(pool, directory)
+                await record_pool_capacity(pool, directory)
             except (CoframeError, OSError) as error:
-                logger.debug("the pool's condition is unknown", cause=str(error))
+                logger.debug("the pool's capacity is unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
@@ -213,9 +203,8 @@ class SiteAgent:
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
-            report_lock = asyncio.Lock()
             pollers = [
-                asyncio.create_task(poll_pool(credentials, self._directory, client_options, report_lock)),
+                asyncio.create_task(poll_capacity(credentials, self._directory, client_options)),
                 asyncio.create_task(follow_node_urls(site.pool, self._directory)),
             ]
             try:
@@ -234,8 +223,7 @@ class SiteAgent:
                     save_notice(self._directory, NoticeKind.KEY, notice)
                     logger.warning("the pool refuses the site's key", path=str(path))
                 await self._wait_after_error(error)
-                if error.reason == Reason.UNAUTHENTICATED:
-                    await report_lock.acquire()  # A revoked site's upload to a restored pool may outlast the delay.
+                await site.witness.supply_lock.acquire()  # A revoked site's upload to a recovery may outlast the delay.
             finally:
                 for poller in pollers:
                     poller.cancel()
@@ -245,7 +233,6 @@ class SiteAgent:
         """Return False after a repair of the credentials, which the next session loads."""
         credentials = site.pool.credentials
         logger.info("connecting", name=credentials.name, nodes=" ".join(credentials.identity.node_urls))
-        await recover_key(site.pool, self._directory)
         member = await site.pool.get_member()
         if (role := member.role) != Role.SITE:
             raise CoframeError(f"{credentials.name!r} has the role {role}, but only a site can submit deltas")
@@ -257,7 +244,6 @@ class SiteAgent:
             )
             return False
         save_notice(self._directory, NoticeKind.KEY, None)
-        await save_certificate(site.pool, self._directory)
         policy = self._settings.disclosure
         if not read_manifest(self._directory).pins.confirmed_quorum:
             policy = pin_disclosure_policy(self._directory, policy, await site.options.cache.get_next_terms(site.pool))

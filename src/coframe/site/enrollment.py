@@ -14,12 +14,12 @@ from coframe.client.credentials import (
     save_credentials,
 )
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import store_log
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.site.invitations import Invitation
-from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
@@ -65,7 +65,7 @@ async def join_pool(
                 member = await client.join_pool(invitation.token)
                 if check_pool is not None:
                     await check_pool(client)
-                await save_certificate(client, directory)
+                await store_log(client, directory, member.role)
             return member
 
         has_earlier_key = current is not None and (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
@@ -95,7 +95,6 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
         rotation = KeyRotation(current.identity.pool_id, current.name, following.key.public_key)
         try:
             async with PoolClient(current, options) as client:
-                await recover_key(client, directory)
                 await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
         except RefusalError as error:
             # The current key is refused if an earlier attempt has already replaced it.
@@ -128,7 +127,7 @@ async def complete_key_change(directory: Path, options: ClientOptions | None = N
 async def _activate_accepted_key(directory: Path, following: Credentials, options: ClientOptions | None) -> Member:
     async with PoolClient(following, options) as client:
         member = await client.get_member()
-        await save_certificate(client, directory)
+        await store_log(client, directory, member.role)
     _activate_next_credentials(directory)
     return member
 

@@ -1,8 +1,8 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -16,31 +16,28 @@ from coframe.client.credentials import Credentials, save_node_urls
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
-from coframe.concurrency.background import LatestJobRunner
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Epoch, LogConflictError, LogSegment
-from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof, is_record_ahead
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import RoundAbandonedError, abandon_rounds
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
-from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
-from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
+from coframe.site.evidence import Evidence, Violation, save_evidence
 from coframe.site.options import SiteOptions
 from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import SiteStore
 from coframe.site.weights import WeightsFile
-from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, remove_obsolete_files
 
-ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
+BEST_WEIGHTS_COPY_COUNT = 32  # This many sites keep the best revision's weights, for a pool that loses its disks.
 FIRST_LOG_VERSION: Final = 5
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
-FORK_REPORT_TIMEOUT_S = 10.0
 
 logger = structlog.get_logger()
 
@@ -60,9 +57,12 @@ class Round:
         return self.signed_record.message
 
 
-def is_roster_replica(entry: RosterEntry) -> bool:
-    """Select ``ROSTER_COPY_COUNT`` evenly spaced sites, or all sites of a smaller roster."""
-    return entry.public_key is not None and entry.index * ROSTER_COPY_COUNT % entry.roster_size < ROSTER_COPY_COUNT
+def is_weights_replica(entry: RosterEntry) -> bool:
+    """Select ``BEST_WEIGHTS_COPY_COUNT`` evenly spaced sites, or all sites of a smaller roster."""
+    return (
+        entry.public_key is not None
+        and entry.index * BEST_WEIGHTS_COPY_COUNT % entry.roster_size < BEST_WEIGHTS_COPY_COUNT
+    )
 
 
 def _is_reissued(known: Signed[RoundRecord], signed: Signed[RoundRecord]) -> bool:
@@ -82,7 +82,8 @@ class PoolFollower:
         self.pool = PoolClient(credentials, options.client)
         head = self.store.state.head
         log_file = LogFile(
-            self.store.work_directory,
+            directory,
+            Role.SITE,
             head is not None and head.message.version >= FIRST_LOG_VERSION and head.message.number > 0,
         )
         self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
@@ -91,29 +92,24 @@ class PoolFollower:
         self.weights = WeightsFile(self.store.work_directory)
         self._cache = options.cache
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
-        self._checkpoint_update: asyncio.Task[None] | None = None
         self._returned_record: RoundRecord | None = None  # The newest that ``wait_for_round`` has returned or skipped.
         self._prefetch: tuple[BlobRef, asyncio.Task[None]] | None = None  # Of weights whose revision is not final yet.
         self._best_weights_digest: str | None = None  # Of the copy that this process has made.
         self._log_conflict: str | None = None  # The one whose evidence is saved.
-        self._start_check_id: str | None = None
-        self._start_check_answers = LatestJobRunner("the pool's start check was not answered")
-        self.pool.connection.on_start_check = self._answer_start_check
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
 
     async def __aenter__(self) -> Self:
         await asyncio.to_thread(self.weights.load_file)
-        await self.witness.__aenter__()
+        if self.witness.log.head is not None:
+            await asyncio.to_thread(remove_obsolete_files, self.store.directory)
+        self.witness.start()
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
     async def close(self) -> None:
-        await self._cancel_checkpoint_update()
-        self.pool.connection.on_start_check = None
-        self._start_check_answers.cancel_jobs()
         await self._finish_prefetch(None)
         await self.witness.close()
         await self.pool.close()
@@ -133,7 +129,6 @@ class PoolFollower:
             epoch = self.witness.get_epoch()
             if (status := await self._poll_round(self._get_last_round())) is None:
                 continue
-            await self._report_rollback(status.record)
             if (signed := status.record) is not None and self._is_new_record(signed):
                 await self._adopt_record(signed, status.phase, epoch)
                 loading = self._load_round(signed, status.phase)
@@ -210,8 +205,7 @@ class PoolFollower:
                 is_overtaken = record is not None and record.message.round_number > max_round_number
 
     async def _adopt_record(self, signed: Signed[RoundRecord], phase: str, epoch: Epoch | None) -> None:
-        async with self._report_fork():
-            await self.chain.follow_record(signed)
+        await self.chain.follow_record(signed)
         await self.chain.save_head(record=signed, record_epoch=epoch or UNSET)
         # An ended round's addresses may be older than those that the site has learned since.
         if phase != "ended" and self.pool.connection.adopt_node_urls(signed.message.node_urls or ()):
@@ -220,11 +214,6 @@ class PoolFollower:
     async def _load_round(self, signed: Signed[RoundRecord], phase: str) -> Round:
         record = signed.message
         entry = await self._load_roster_entry(record)
-        await self._cancel_checkpoint_update()
-        if is_roster_replica(entry):  # It needs a metadata quorum, which the training must not wait for.
-            self._checkpoint_update = asyncio.create_task(self._update_checkpoint())
-        elif entry.public_key is not None:
-            await asyncio.to_thread(remove_checkpoint, self.store.directory)
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
@@ -233,52 +222,6 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
         self._returned_record = record
         return Round(signed, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
-
-    async def _report_rollback(self, current: Signed[RoundRecord] | None) -> None:
-        """Show the site's newest messages to a node that is behind them. The node decides whether it only lags."""
-        state = self.store.state
-        if state.record is not None and is_record_ahead(state.record.message, current.message if current else None):
-            with suppress(RefusalError):  # A node of an earlier release has no such endpoint.
-                await self._send_proof(ROLLBACK_PATH)
-
-    async def _send_proof(self, target: str) -> None:
-        record, head = self.store.state.record, self.chain.head
-        if await self.pool.request("POST", target, bool, RollbackProof(record, head)):
-            logger.error("the pool has gone back before this round", round=record and record.message.round_number)
-
-    def _answer_start_check(self, check_id: str) -> None:
-        async def send_answer() -> None:
-            try:
-                await self._send_proof(f"{ROLLBACK_PATH}?check={check_id}")
-            except RefusalError:
-                self._start_check_id = None  # The next reply that names the check causes another attempt.
-                raise
-
-        if check_id != self._start_check_id:
-            self._start_check_id = check_id
-            self._start_check_answers.submit_job(send_answer)
-
-    @asynccontextmanager
-    async def _report_fork(self) -> AsyncIterator[None]:
-        """Send the proof on a ``ForkError``: a pool can pass the site's round in skipped rounds, and lack its head."""
-        try:
-            yield
-        except ForkError:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._report_rollback(None), FORK_REPORT_TIMEOUT_S)
-            raise
-
-    async def _update_checkpoint(self) -> None:
-        try:
-            await update_checkpoint(self.pool, self.store.directory)
-        except (CoframeError, OSError) as error:
-            logger.warning("the checkpoint was not updated", cause=str(error))
-
-    async def _cancel_checkpoint_update(self) -> None:
-        if (task := self._checkpoint_update) is not None:
-            self._checkpoint_update = None
-            task.cancel()
-            await asyncio.wait([task])
 
     async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
         if record.roster not in self._roster_entries:
@@ -290,8 +233,6 @@ class PoolFollower:
                 entry = RosterEntry(None, 0, 0)
             if entry.roster_size == 0:  # A node of release 0.3.0 gives this for a lost round, whatever its roster.
                 return entry
-            if is_roster_replica(entry):
-                await self._copy_roster(record)
             self._roster_entries = {record.roster: entry}
         return self._roster_entries[record.roster]
 
@@ -301,7 +242,7 @@ class PoolFollower:
         entry = self._roster_entries.get(record.roster)
         has_space = limit is None or round_size + record.best_weights.size <= limit
         with suppress(OSError):
-            if entry is None or not is_roster_replica(entry) or not has_space:
+            if entry is None or not is_weights_replica(entry) or not has_space:
                 self._best_weights_digest = None
                 path.unlink(missing_ok=True)
             elif not (record.is_revert and path.exists()):  # A cancellation would return to the earlier best revision.
@@ -320,16 +261,6 @@ class PoolFollower:
             await asyncio.to_thread(self.weights.copy_file, path)
             self._best_weights_digest = best.digest
 
-    async def _copy_roster(self, record: RoundRecord) -> None:
-        if get_round_format(record.version).records.hides_sites:
-            await asyncio.to_thread(self.store.remove_roster)
-            return
-        try:
-            await asyncio.to_thread(self.store.save_roster, await self._cache.get_roster(self.pool, record.roster))
-        except RefusalError as error:
-            if error.reason != Reason.FORBIDDEN:  # A later round has another roster, or the pool was upgraded.
-                raise
-
     def _is_new_record(self, signed: Signed[RoundRecord]) -> bool:
         known, number = self.store.state.record, signed.message.round_number
         if known is not None and number == known.message.round_number and signed.message != known.message:
@@ -343,8 +274,6 @@ class PoolFollower:
 
         ``on_recovery`` is awaited whenever the pool resumes with the round still open. Raises ``RoundAbandonedError``.
         """
-        if self._checkpoint_update is not None:
-            await asyncio.shield(self._checkpoint_update)
         self.pool.connection.return_to_first_node()
         if self.store.state.record_epoch is UNSET and (epoch := self.witness.get_epoch()) is not None:
             await self.store.update_state(record_epoch=epoch)
@@ -396,8 +325,6 @@ class PoolFollower:
 
     async def _poll_outcome(self, round_number: int) -> RoundOutcome:
         while (outcome := await self.pool.get_outcome(round_number, MAX_WAIT_MS)) is None:
-            with suppress(RefusalError):  # A pool that has gone back has not opened the round, and so does not end it.
-                await self._report_rollback((await self.pool.get_round(0, MIN_WAIT_MS)).record)
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
         if (actual := outcome.result.message.round_number) != round_number:
             raise IntegrityError(f"the node sent the result of round {actual}, expected round {round_number}")
@@ -408,8 +335,7 @@ class PoolFollower:
 
         After a skipped round it keeps the weights that it has, because the next round may start from other ones.
         """
-        async with self._report_fork():
-            await self.chain.follow_result(outcome.result, outcome.revision)
+        await self.chain.follow_result(outcome.result, outcome.revision)
         saving = asyncio.create_task(self.chain.save_head())
         try:
             if outcome.revision is not None:

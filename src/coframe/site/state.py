@@ -407,12 +407,6 @@ class SiteStore:
             # The leading newline ends a line that a crash may have torn.
             file.write(b"".join(b"\n" + encode_message(revision) for revision in revisions))
 
-    def save_roster(self, roster: Roster) -> None:
-        write_file_atomically(self.work_directory / ROSTER_FILE_NAME, encode_message(roster))
-
-    def remove_roster(self) -> None:
-        (self.work_directory / ROSTER_FILE_NAME).unlink(missing_ok=True)
-
     def get_round_directory(self, round_number: int) -> Path:
         return self.work_directory / format_round_directory_name(round_number)
 

@@ -37,6 +37,18 @@ def format_round_directory_name(round_number: int) -> str:
     return f"round-{round_number}"
 
 
+def remove_obsolete_files(site_directory: Path) -> None:
+    """Delete what releases up to 0.4.0 kept for a restore. The pool log replaces it."""
+    roster_path = get_work_directory(site_directory) / ROSTER_FILE_NAME
+    for path in (
+        site_directory / ".coframe-checkpoint.json",
+        site_directory / ".coframe-key-certificate.json",
+        roster_path,
+    ):
+        with suppress(OSError):
+            path.unlink()
+
+
 def is_message_file(path: Path, message_type: type[Message]) -> bool:
     """Return whether ``path`` holds the canonical encoding of a ``message_type``."""
     try:

@@ -13,15 +13,11 @@ from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.node_changes import add_nodes
 from coframe.admin.ports import allocate_loopback_address
-from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.admin.restored_pool import restore_pool
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.dashboard.metrics import render_metrics
-from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
-from coframe.node.state.ledger import READ_ONLY_KEY
-from coframe.node.state.rollback_check import stop_pool_on_proof
-from coframe.node.state.start_check import START_CHECK_PREFIX
 from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import decode_message
@@ -30,16 +26,13 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
-from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import fetch_history
-from coframe.site.checkpoint_file import send_checkpoint
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
 from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -49,6 +42,10 @@ async def pool(pool_path):
         await pool.enroll_sites("a", "b", "c")
         await pool.run_round(1)
         yield pool
+
+
+async def run_command(pool_path, *arguments: object) -> str:
+    return await asyncio.to_thread(invoke_command, "pool", *arguments, "--credentials", pool_path / "admin")
 
 
 def read_blobs(directory) -> dict:
@@ -116,22 +113,20 @@ async def test_stalled_backup_does_not_replace_a_newer_one(pool, tmp_path, monke
     assert Backup(directory).manifest == newer
 
 
-@pytest.mark.parametrize("is_signed", [True, False])
-async def test_members_are_not_older_than_the_opened_round(pool, tmp_path, monkeypatch, is_signed):
+async def test_log_of_a_backup_is_not_older_than_its_members_and_history(pool, tmp_path, monkeypatch):
     client, send_request = pool.administrator, pool.administrator.request
 
     async def stall_after_first_reply(method, target, *arguments):
-        if target == BACKUP_STATE_PATH and not is_signed:
-            raise RefusalError(Reason.NOT_FOUND, "a node of an earlier release has no such endpoint")
         reply = await send_request(method, target, *arguments)
-        if target in (BACKUP_STATE_PATH, "/v1/admin/members") and "d" not in pool.sites:
+        if target == BACKUP_STATE_PATH and "d" not in pool.sites:
             await pool.enroll_sites("d")
             await pool.run_round(2)
         return reply
 
     monkeypatch.setattr(client, "request", stall_after_first_reply)
     manifest, _ = await write_backup(client, tmp_path / "backup")
-    assert (manifest.opened_round, [member.name for member in manifest.members][-1]) == (2, "d")
+    assert "d" not in [member.name for member in manifest.members]
+    assert [entry.revision.number for entry in manifest.log.entries if entry.revision] == [1, 2]
 
 
 def measure_blobs(node_directory) -> int:
@@ -210,7 +205,6 @@ async def test_expired_submissions_are_not_lost_after_a_restore(pool_path, tmp_p
         async with LocalCluster(restored_path):
             await wait_until(has_checked_all_rounds)
             assert read_maintenance_status(restored_path / "node-0/data/blobs").lost_count == 0
-            await report_heads(pool, "a")
             await run_command(restored_path, "reconcile")
             # Round 2 expired after the backup. The lost nodes would have deleted it from an archive.
             assert (await write_backup(pool.administrator, tmp_path / "next"))[0].expired_round == 2
@@ -222,100 +216,29 @@ async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, 
         await bundle.export_bundle(pool.administrator, tmp_path / "bundle")
 
 
-async def stop_pool_in_round(pool, cluster, round_number: int) -> None:
-    """Make the pool read-only as a site's proof of a later round does, and wait for the abort of the open round."""
-    async with open_metadata(cluster.get_node_directory(0)) as store:
-        record = (await pool.administrator.get_round()).record.message
-        assert await stop_pool_on_proof(store, "a", replace(record, round_number=round_number + 1), None)
-    await wait_until(lambda: pool.administrator.get_outcome(round_number, 1000))
-
-
-async def test_pool_that_stops_after_a_rollback_replaces_no_backup(pool_path, tmp_path, monkeypatch):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
-        await pool.enroll_sites("a")
-        previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
-        await pool.run_round(1)
-        await open_next_round(pool, 2)
-
-        async def stop_pool_before_history(client):
-            await stop_pool_in_round(pool, cluster, 2)
-            return await fetch_history(client)
-
-        with monkeypatch.context() as patch, pytest.raises(CoframeError, match=r"is unchanged.*read-only"):
-            patch.setattr(backup_module, "fetch_history", stop_pool_before_history)
-            await write_backup(pool.administrator, tmp_path / "backup")
-        assert Backup(tmp_path / "backup").manifest == previous
-        assert "Nothing is lost" not in await run_command(pool_path, "status")
-
-
-@pytest.mark.parametrize("is_abort_in_backup", [False, True])
-async def test_backup_of_old_disks_never_gives_a_contradictory_history(pool_path, is_abort_in_backup):
-    """With ``is_abort_in_backup``, no site has shown the rollback before round 1 ends for the second time."""
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
-        async with LocalCluster(pool_path) as cluster:
-            await pool.enroll_sites("a")
-            await open_next_round(pool, 1)
-            await cluster.stop()
-            snapshot_path = shutil.copytree(pool_path / "node-0", pool_path.with_name("snapshot"))
-            cluster.start()
-            await pool.run_round(1)
-            await cluster.stop()
-            shutil.rmtree(pool_path / "node-0")
-            snapshot_path.rename(pool_path / "node-0")
-            cluster.start()
-            await pool.administrator.get_round()
-            async with open_metadata(cluster.get_node_directory(0)) as store:
-                await store.transact({}, {}, [START_CHECK_PREFIX])
-                await stop_pool_in_round(pool, cluster, 1)
-                if is_abort_in_backup:
-                    await store.transact({}, {}, delete_keys=[READ_ONLY_KEY])
-            await write_backup(pool.administrator, pool_path.parent / "backup")
-        async with restore_cluster(pool) as cluster:
-            await report_heads(pool, "a")
-            if is_abort_in_backup:
-                with pytest.raises(CoframeError, match=r"round 1 has published revision 1, but .* another result"):
-                    await run_command(cluster.directory, "reconcile")
-            else:
-                assert "the head is 1." in await run_command(cluster.directory, "reconcile")
-                check_chain(history := await fetch_history(pool.administrator))
-                assert len(history.revisions) == 2
-
-
-@pytest.mark.parametrize(
-    "backup_name",
-    [
-        "after-snapshot",
-        pytest.param(
-            "before-snapshot",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the old disk continues the backup's history"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("backup_name", ["after-snapshot", "before-snapshot"])
 async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backup_name):
     async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
+        await pool.run_round(1)
         await write_backup(pool.administrator, tmp_path / "before-snapshot")
-        await open_next_round(pool, 1)
         await cluster.stop()
         snapshot_path = shutil.copytree(pool_path / "node-0", pool_path.with_name("snapshot"))
         cluster.start()
-        await pool.run_round(1)
+        await pool.run_round(2)
         await write_backup(pool.administrator, tmp_path / "after-snapshot")
+        await pool.sites.pop("a").close()
         await cluster.stop()
         shutil.rmtree(pool_path / "node-0")
         snapshot_path.rename(pool_path / "node-0")
         cluster.start()
-        await pool.administrator.get_round()
-        async with open_metadata(cluster.get_node_directory(0)) as store:  # Round 1 gets another result.
-            await store.transact({}, {}, [START_CHECK_PREFIX])
-            await stop_pool_in_round(pool, cluster, 1)
-            await store.transact({}, {}, delete_keys=[READ_ONLY_KEY])
+        assert (await pool.administrator.get_head()).message.number == 1
         previous = Backup(tmp_path / backup_name).manifest
-        with pytest.raises(CoframeError, match="is not a prefix"):
-            await write_backup(pool.administrator, tmp_path / backup_name)
+        async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=0)) as client:
+            with pytest.raises(CoframeError, match="read-only"):
+                await write_backup(client, tmp_path / backup_name)
         assert Backup(tmp_path / backup_name).manifest == previous
+        assert "Nothing is lost" not in await run_command(pool_path, "status")
 
 
 async def test_restore_during_a_growth_starts_without_the_added_nodes(pool_path, tmp_path):
@@ -335,7 +258,6 @@ async def test_restore_during_a_growth_starts_without_the_added_nodes(pool_path,
         await restore_backup("restored", "--nodes", 1)
         assert [path.name for path in pool_path.with_name("restored").glob("node-*")] == ["node-0"]
         async with LocalCluster(pool_path.with_name("restored")) as cluster:
-            await report_heads(pool, "a")
             await run_command(cluster.directory, "reconcile")
             assert (await pool.run_round(2))[0].revision == 2
 
@@ -350,7 +272,7 @@ async def test_backup_refuses_a_history_that_a_restore_would_refuse(pool, tmp_pa
     assert Backup(tmp_path / "backup").manifest == previous
 
 
-async def test_reconciliation_waits_for_an_unreachable_archive(pool_path, tmp_path):
+async def test_recovery_waits_for_an_unreachable_archive(pool_path, tmp_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
@@ -364,12 +286,13 @@ async def test_reconciliation_waits_for_an_unreachable_archive(pool_path, tmp_pa
         (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink(missing_ok=True)
         source = copy_pool_directory(pool, tmp_path / "source", archive_url=str(tmp_path / "archive"))
         restore_pool(Backup(tmp_path / "backup"), source, restored_path := pool_path.with_name("restored"))
-        async with LocalCluster(restored_path):
-            await report_heads(pool, "a")
-            await send_checkpoint(pool.administrator, pool_path / "admin")
-            async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=0)) as client:
-                with pytest.raises(CoframeError, match="mount the archive"):
-                    await attempt_reconciliation(client)
+        async with LocalCluster(restored_path) as cluster:
+
+            async def has_failed_on_archive() -> bool:
+                return "mount the archive" in cluster.get_log_path(0).read_text()
+
+            await wait_until(has_failed_on_archive)
+            assert (await fetch_recovery_status(pool.administrator)).state == "recovering"
             (tmp_path / "unmounted").rename(tmp_path / "archive")
             assert "from the weights of revision 1." in await run_command(restored_path, "reconcile")
 

@@ -15,13 +15,10 @@ from coframe.node.etcd.rejoin import fetch_cluster_id, list_members
 from coframe.node.etcd.supervisor_calls import LogSummary
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH, read_log
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.state.ledger import READ_ONLY_KEY
-from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.storage.metadata.checksums import STAGE_KEY, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
-from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_database import damage_database
 from tests.node.cluster.test_damaged_log import NODE_SETTINGS, SEGMENT_PATHS, SNAPSHOT_FILE_PATH, write_log
@@ -231,7 +228,7 @@ def list_metadata_paths(cluster: LocalCluster) -> list:
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
-async def test_metadata_that_is_older_than_the_blobs_is_never_served(pool_path, node_count):
+async def test_metadata_that_is_older_than_the_blobs_continues_the_chain(pool_path, node_count):
     async with TrainingPool(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await cluster.stop()
@@ -240,43 +237,15 @@ async def test_metadata_that_is_older_than_the_blobs_is_never_served(pool_path, 
             await asyncio.to_thread(subprocess.run, ["cp", "-a", path, path.with_name(f"old-{path.name}")], check=True)
         cluster.start()
         await pool.run_round(1)
+        expected = (await pool.administrator.get_head()).message
         await cluster.stop()
         for path in list_metadata_paths(cluster):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         for path in paths:
             path.with_name(f"old-{path.name}").rename(path)
         cluster.start()
-        message = "holds the report of round 1, but the metadata ends with round 0"
-
-        async def has_refused() -> bool:
-            return any(message in cluster.get_log_path(index).read_text() for index in range(node_count))
-
-        await wait_until(has_refused)
-        assert not any(status and status.has_quorum for status in await cluster.fetch_member_statuses())
-        await cluster.stop()
-        directory = max(map(cluster.get_node_directory, range(node_count)), key=find_newest_report_round)
-        for path in (directory.blobs_directory / "pieces-v1/record/1").iterdir():
-            path.write_bytes(path.read_bytes().replace(b'"quorum":1', b'"quorum":3'))
-        assert find_newest_report_round(directory) == 0  # A damaged file proves nothing.
-
-
-async def test_a_returning_node_with_a_later_report_makes_the_pool_read_only(tmp_path):
-    create_database(path := tmp_path / "metadata.sqlite")
-    store = SqliteStore(path)
-    try:
-        with pytest.raises(RollbackError):
-            await stop_pool_on_rollback(store, 2, 5, "remedy")
-        with pytest.raises(RollbackError):
-            await stop_pool_on_rollback(store, 2, 5, "remedy")
-        await stop_pool_on_rollback(store, 1, 0, "remedy")
-        assert b"node 2 holds the report of round 5" in await store.get(READ_ONLY_KEY)
-        await stop_pool_on_rollback(store, 2, 0, "remedy")
-        assert await store.get(READ_ONLY_KEY) is None
-        await store.transact({}, {READ_ONLY_KEY: b"it was restored from a backup"})
-        await stop_pool_on_rollback(store, 2, 5, "remedy")
-        assert await store.get(READ_ONLY_KEY) == b"it was restored from a backup"
-    finally:
-        await store.close()
+        assert [entry.revision for entry in await pool.run_round(2)] == [2]
+        assert (await pool.administrator.list_revisions(1, 1))[0].message == expected
 
 
 async def test_a_stale_member_cannot_give_a_new_one_a_removed_id(pool_path):

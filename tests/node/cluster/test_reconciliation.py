@@ -1,4 +1,4 @@
-"""The reconciliation waits for every holder of a revision, and leaves a pool in which every command works."""
+"""A recovery waits for every holder of a revision, and leaves a pool in which every command works."""
 
 import asyncio
 import json
@@ -13,38 +13,29 @@ from msgspec.structs import replace
 from coframe.admin.backup import MANIFEST_NAME, Backup, BackupManifest, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import SIGNED_BACKUPS_FILE_NAME
-from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.cli import client as cli_client
 from coframe.client.connection import Request
 from coframe.client.credentials import load_credentials
+from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
-from coframe.node.node_directory import NodeDirectory
-from coframe.protocol.checkpoints import decrypt_checkpoint, encrypt_checkpoint
-from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError, Reason
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
+from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_PATH
 from coframe.protocol.rounds import RoundReport
-from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition
-from coframe.site.checkpoint_file import (
-    CHECKPOINT_FILE_NAME,
-    load_checkpoint,
-    save_checkpoint,
-    send_checkpoint,
-    update_checkpoint,
-)
 from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
-from coframe.site.key_recovery import recover_key
-from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster import training_pool
 from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
+from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -58,16 +49,20 @@ async def back_up_pool(pool: TrainingPool) -> int:
     return (await write_backup(pool.administrator, pool.directory.parent / "backup"))[1]
 
 
-async def test_site_that_was_invited_at_the_backup_is_awaited(pool):
+async def test_site_that_joined_after_the_backup_is_awaited(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("early")
-        await pool.administrator.put_members([Member("late", invitation_hash="1" * 64)])
+        await pool.wait_for_finality()
         await back_up_pool(pool)
+        await pool.enroll_sites("late")
+        await pool.run_round(1)
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, ["early"])
-        assert (await attempt_reconciliation(pool.administrator)).pending_sites == ("late",)
-        await run_command(cluster.directory, "revoke", "late")
-        assert not (await attempt_reconciliation(pool.administrator)).pending_sites
+        pool.connect_witnesses(["early"])
+        await pool.wait_for_recovery(["late"])
+        await run_command(cluster.directory, "revoke", "late")  # It may still hold a revision.
+        await pool.wait_for_recovery(["late"])
+        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+        await pool.wait_for_recovery()
 
 
 @pytest.mark.parametrize("is_reinstated", [True, False])
@@ -78,86 +73,71 @@ async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool,
             await run_command(pool.directory, "revoke", "a")
         await back_up_pool(pool)
         await run_command(pool.directory, "reinstate", "a")
+        pool.sites["a"].witness.stop()  # It would wait after its refusals.
+        pool.connect_witnesses("a")
         await pool.run_round(1)
         head = await pool.administrator.get_head()
-        if not is_reinstated:
-            await run_command(pool.directory, "revoke", "a")
+        pool.disconnect_witnesses()
+        await run_command(pool.directory, "status" if is_reinstated else "revoke", *["a"] * (not is_reinstated))
     async with restore_cluster(pool) as cluster:
-        with pytest.raises(CoframeError, match="sites 'a' have not reported"):
+        with pytest.raises(CoframeError, match="waits for 1 more of these sites: a"):
             await run_command(cluster.directory, "reconcile", "--wait-s", 0)
-        await report_heads(pool, "a")
-        with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
-            await pool.sites["a"].pool.get_head()
+        await recover_pool(pool, "a")
         assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
-        assert await pool.administrator.get_head() == head
-        with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
-            await report_heads(pool, "a")
+        assert (await pool.administrator.get_head()).message == head.message
+        assert [item.is_revoked for item in await pool.administrator.list_members() if item.name == "a"] == [
+            not is_reinstated
+        ]
 
 
-@pytest.mark.parametrize(
-    "has_checkpoint",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="only the site had the headers", raises=AssertionError),
-        ),
-    ],
-)
-async def test_revisions_of_a_dismissed_site_keep_their_numbers(pool, has_checkpoint):
+@pytest.mark.parametrize("has_administrator_log", [True, False])
+async def test_revisions_of_an_abandoned_site_keep_their_numbers_or_are_named(pool, has_administrator_log):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("gone")
+        await pool.wait_for_finality()
         await back_up_pool(pool)
         await pool.run_round(1)
         await pool.run_round(2)
-        published = await pool.administrator.list_revisions()
-        if has_checkpoint:
+        published = [signed.message for signed in await pool.administrator.list_revisions()]
+        if has_administrator_log:
             await run_command(pool.directory, "pause")
+    kept_number = 2 if has_administrator_log else 0
     async with restore_cluster(pool) as cluster:
         await run_command(cluster.directory, "revoke", "gone")
-        output = await run_command(cluster.directory, "reconcile")
-        assert await pool.administrator.list_revisions() == published
-        assert "the head is 2." in output and "Round 3 starts from the weights of revision 0." in output
+        await pool.wait_for_recovery(["gone"])
+        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
         await pool.enroll_sites("new")
-        await pool.run_round(3, ["new"])
-        head = (await pool.administrator.get_head()).message
-        assert (head.number, head.base_revision) == (3, 0)
-        await check_commands(pool, cluster.directory, 3)
+        await pool.run_round(kept_number + 1, ["new"])
+        *kept, head = [signed.message for signed in await pool.administrator.list_revisions()]
+        assert (kept, head.base_revision) == (published[: kept_number + 1], 0)
+        await check_commands(pool, cluster.directory, head.number)
 
-
-async def test_revoked_site_is_awaited_for_the_best_revision_of_a_checkpoint_of_release_0_3_0(pool):
-    async with LocalCluster(pool.directory):
-        await pool.enroll_sites("a")
-        await back_up_pool(pool)
-        await pool.run_round(1)
-        await run_command(pool.directory, "revoke", "a")
-    key, directory = DataKey(0, load_pool_key(pool).seed), pool.directory / "admin"
-    checkpoint = decrypt_checkpoint(key, load_checkpoint(directory))
-    checkpoint = replace(checkpoint, best_revision=1, head_revision=UNSET, revisions=UNSET)
-    save_checkpoint(directory, encrypt_checkpoint(key, checkpoint))
-    async with restore_cluster(pool) as cluster:
-        with pytest.raises(CoframeError, match="sites 'a' have not reported"):
-            await run_command(cluster.directory, "reconcile", "--wait-s", 0)
+        await run_command(cluster.directory, "reinstate", "gone")
+        pool.connect_witnesses(["gone"])
+        await pool.run_round(kept_number + 2)
+        site = pool.sites["gone"]
+        assert site.get_head() == (await pool.administrator.get_head()).message
+        (applied,) = site.store.state.discontinuities
+        assert (applied.abandoned_head and applied.abandoned_head.message) == (None if kept_number else published[2])
+        assert not load_evidence(site.store.directory)
 
 
 async def test_site_that_missed_the_last_lost_round_takes_part_in_the_next(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a")
         await back_up_pool(pool)
+        await pool.run_round(1)
         site = pool.sites["a"]
-        await pool.allow_rounds(1)
+        await pool.allow_rounds(2)
         await site.wait_for_round()
-        await update_checkpoint(site.pool, site.store.directory)
+        await pool.wait_for_finality()
         await site.close()
     restarted = SiteClient(site.store.directory, site.pool.credentials, site.contributor)
     pool.sites["a"] = await pool.enter_async_context(restarted)
     async with restore_cluster(pool):
-        await report_heads(pool, "a")
-        await attempt_reconciliation(pool.administrator)
-        with expect_refusal(Reason.ROUND_LOST):  # A site of release 0.3.0 would keep any entry.
-            await restarted.pool.get_roster_entry(1)
+        await recover_pool(pool, "a")
         assert not (await restarted.wait_for_round()).is_open
-        assert (await pool.run_round(2))[0].revision == 1
+        assert (await pool.run_round(3))[0].revision == 2
 
 
 async def test_supplied_weights_of_a_pending_revert_are_kept(pool, tmp_path):
@@ -171,9 +151,11 @@ async def test_supplied_weights_of_a_pending_revert_are_kept(pool, tmp_path):
         await pool.run_round(2)
         await run_command(pool.directory, "revert", 1)
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
-        request = Request("PUT", "/v1/restore/weights/1", object, body=weights)  # As a site that was offline does.
+        await pool.wait_for_recovery("a")
+        path = f"{RECOVERY_WEIGHTS_PATH}/{target.weights.digest}"
+        request = Request("PUT", path, object, body=weights)  # As a site that was offline does.
         await pool.sites["a"].pool.connection.run_operation(lambda attempt: attempt.send_request(request))
+        await recover_pool(pool, "a")
         assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
         [result] = await pool.administrator.list_results(1, 1)
         report = await pool.administrator.download_message(result.message.report, RoundReport)
@@ -189,9 +171,9 @@ async def test_revert_that_the_last_lost_round_completed_is_not_repeated(pool):
         await pool.run_round(1)
         await back_up_pool(pool)
         await run_command(pool.directory, "revert", 0)
-        await pool.run_round(2)  # The site's checkpoint is of the opening, and has the revert as pending.
+        await pool.run_round(2)
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
+        await recover_pool(pool, "a")
         assert "from the weights of revision 2." in await run_command(cluster.directory, "reconcile")
 
 
@@ -218,33 +200,37 @@ async def test_replaced_administrator_key_cannot_displace_the_generated_one(pool
         async with PoolClient(load_credentials(tmp_path / "laptop")) as client:
             await write_backup(client, tmp_path / "backup")
     async with restore_cluster(pool) as cluster, PoolClient(load_credentials(tmp_path / "replaced")) as client:
-        assert not await recover_key(client, tmp_path / "replaced")
         await run_command(cluster.directory, "reconcile")
+        async with Witness(client, LogFile(tmp_path / "replaced", Role.ADMINISTRATOR)) as witness:
+            with expect_refusal(Reason.UNAUTHENTICATED):
+                await witness.synchronize_log()
+        await run_command(cluster.directory, "pause")
 
 
-async def test_commands_that_the_reconciliation_would_undo_are_refused(pool):
+async def test_commands_that_the_recovery_would_undo_are_refused(pool, monkeypatch):
     async with LocalCluster(pool.directory):
-        await pool.enroll_sites("a")
-        await run_command(pool.directory, "revoke", "a")
+        await pool.enroll_sites("a", "b")
+        await pool.run_round(1)
+        await run_command(pool.directory, "revoke", "b")
         await run_command(pool.directory, "resume")
         await back_up_pool(pool)
     async with restore_cluster(pool) as cluster:
+        await run_command(cluster.directory, "pause")
+        await run_command(cluster.directory, "pause")
+        monkeypatch.setattr(cli_client, "RETRY_TIMEOUT_S", 0)
         for command in [
-            ("reinstate", "a"),
-            ("enroll", "a", "--reissue", "--public-key", "1" * 64),
+            ("reinstate", "b"),
+            ("enroll", "b", "--reissue", "--public-key", "1" * 64),
             ("resume",),
             ("revert", 0),
             ("revert", "--cancel"),
             ("configure", "--set", "rounds.deadline_s=200"),
             ("backup", cluster.directory / "backup"),
         ]:
-            with pytest.raises(CoframeError, match="run `coframe pool reconcile`"):
+            with pytest.raises(CoframeError, match="read-only"):
                 await run_command(cluster.directory, *command)
-        await run_command(cluster.directory, "pause")
-        await run_command(cluster.directory, "pause")
-        with pytest.raises(CoframeError, match="run `coframe pool reconcile`"):
-            await run_command(cluster.directory, "revert", "--cancel")
-        assert "The pool is paused." in await run_command(cluster.directory, "reconcile")
+        await recover_pool(pool, "ab")
+        assert (await pool.administrator.get_settings()).last_round is not None
 
 
 async def check_commands(pool: TrainingPool, directory, revision: int) -> None:
@@ -262,16 +248,15 @@ async def test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a
         await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=200")
         await pool.run_round(1)
         await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=210")
-        (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
-        await run_command(cluster.directory, "reconcile")
+        await recover_pool(pool, "a")
         await check_commands(pool, cluster.directory, 1)
+    pool.disconnect_witnesses()
     restore_pool(Backup(tmp_path / "backup"), cluster.directory, tmp_path / "second")
     async with LocalCluster(tmp_path / "second") as cluster:
         site = pool.sites["a"]
         assert not site._is_new_record((await site.pool.get_round()).record)  # The placeholder of round 1.
-        await report_heads(pool, "a")
+        await recover_pool(pool, "a")
         await run_command(cluster.directory, "reconcile")
         await check_commands(pool, cluster.directory, 1)
         await pool.run_round(2)
@@ -279,10 +264,10 @@ async def test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a
     assert not load_evidence(site.store.directory)
 
 
-async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
+async def test_stalled_uploads_of_a_site_do_not_block_the_administrator(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a", "b")
-        await run_command(pool.directory, "pause")
+        await pool.run_round(1)
         await back_up_pool(pool)
     async with restore_cluster(pool) as cluster:
         stalled_count = asyncio.Semaphore(0)
@@ -292,7 +277,7 @@ async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
                 stalled_count.release()
                 await asyncio.Future()
 
-        request = Request("POST", "/v1/restore/checkpoint", object, body=bytes(30 << 20), before_chunk=stall_upload)
+        request = Request("POST", LOG_UPLOAD_PATH, object, body=bytes(30 << 20), before_chunk=stall_upload)
         for site in pool.sites.values():
             site.pool.connection.idle_timeout_s = 300  # A retry would release the node's permit.
         uploads = [
@@ -302,28 +287,27 @@ async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
         for _ in uploads:
             await stalled_count.acquire()
         async with asyncio.timeout(BODY_IDLE_TIMEOUT_S - 5):  # Before the node ends the stalled uploads.
-            await send_checkpoint(pool.administrator, cluster.directory / "admin")
-        await run_command(cluster.directory, "revoke", "a", "b")
-        assert "the head is 0." in await run_command(cluster.directory, "reconcile")
+            await run_command(cluster.directory, "revoke", "a", "b")
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
         for upload in uploads:
             upload.cancel()
         await asyncio.gather(*uploads, return_exceptions=True)
 
 
-async def test_report_endpoints_read_no_body_outside_a_restore(pool):
+async def test_supply_endpoints_read_no_body_outside_a_recovery(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a")
-        for name in ("revisions", "report", "checkpoint"):
-            with expect_refusal(Reason.CONFLICT, "not waiting for the reports"):
-                await pool.sites["a"].pool.request("POST", f"/v1/restore/{name}", object, "malformed")
+        await pool.sites["a"].pool.request("POST", RECOVERY_REVISIONS_PATH, object, "malformed")
+        await pool.sites["a"].pool.request("PUT", f"{RECOVERY_WEIGHTS_PATH}/{'0' * 64}", object, "malformed")
 
 
 async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
     async with TrainingPool(pool_path, 3, quorum=1) as pool:
         async with LocalCluster(pool.directory):
-            await pool.enroll_sites("a")
+            await pool.enroll_sites("a", "b")
             await back_up_pool(pool)
             await pool.run_round(1)
+        (pool.sites["b"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
         async with restore_cluster(pool) as cluster:
 
             def list_copies() -> list:
@@ -332,7 +316,9 @@ async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
             async def is_repaired() -> bool:
                 return len(list_copies()) >= 2
 
-            await report_heads(pool, "a")
+            pool.connect_witnesses("a")
+            await wait_until(is_repaired)
+            pool.disconnect_witnesses()
             await cluster.stop()
             for path in list_copies()[1:]:
                 path.unlink()
@@ -343,69 +329,17 @@ async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
                 path.unlink()
             cluster.start()
             await cluster.wait_until_ready()
-            await report_heads(pool, "a")
-            assert (await attempt_reconciliation(pool.administrator)).weights_revision == 1
+            assert (await recover_pool(pool, "ab")).weights_revision == 1
 
 
-def load_pool_key(pool: TrainingPool) -> SigningKey:
-    return SigningKey(bytes.fromhex(NodeDirectory(pool.directory / "node-0").load_secrets().signing_key))
-
-
-async def test_interrupted_completion_keeps_its_results(pool):
-    async with LocalCluster(pool.directory):
-        await pool.enroll_sites("a")
-        await pool.run_round(1)
-        await back_up_pool(pool)
-    site, round_count = pool.sites["a"], 300
-    record = replace(site.store.state.record.message, round_number=round_count)
-    await site.store.update_state(record=load_pool_key(pool).sign_message(record))
-    async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
-        assert await pool.administrator.request("POST", "/v1/admin/restore/finish?wait_ms=1", object) is False
-        async with asyncio.timeout(60):  # The work continues without a request.
-            while not (stored := await pool.administrator.list_results(2, 1)):
-                await asyncio.sleep(0.01)
-        await cluster.stop()
-        cluster.start()
-        await cluster.wait_until_ready()
-        await pool.administrator.request("POST", "/v1/admin/restore/finish", object)
-        results = await pool.administrator.list_results()
-        assert (len(results), results[1:2]) == (round_count, stored)
-
-
-async def test_lost_upgrade_and_its_settings_are_recovered_with_existing_assets(pool_path, monkeypatch):
-    monkeypatch.setattr(training_pool, "create_pool_definition", partial(create_pool_definition, format_version=2))
-    monkeypatch.setattr(training_pool, "remove_gate_limits", lambda gates: gates)
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
-        async with LocalCluster(pool.directory):
-            await back_up_pool(pool)
-            await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=200")
-            await run_command(pool.directory, "upgrade", "--force")
-        key = DataKey(0, load_pool_key(pool).seed)
-        checkpoint = decrypt_checkpoint(key, load_checkpoint(pool.directory / "admin"))
-        config = replace(checkpoint.config, assets=replace(checkpoint.config.assets, digest="0" * 64))
-        save_checkpoint(pool.directory / "admin", encrypt_checkpoint(key, replace(checkpoint, config=config)))
-        async with restore_cluster(pool) as cluster:
-            with pytest.raises(CoframeError, match="run `coframe pool upgrade` again"):
-                await run_command(cluster.directory, "reconcile")
-            await run_command(cluster.directory, "upgrade", "--force")
-            await run_command(cluster.directory, "reconcile")
-            settings = json.loads(await run_command(cluster.directory, "configure", "--json"))
-            assert (settings["format_version"], settings["rounds"]["deadline_s"]) == (4, 200)
-            assert await back_up_pool(pool) == 0
-
-
-@pytest.mark.xfail(strict=True, reason="only the lost disks had the verdict", raises=AssertionError)
-async def test_suspension_after_the_newest_checkpoint_is_recovered(pool):
+async def test_suspension_in_the_newest_round_is_recovered(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a", contributor_type=WrongRootContributor)
         await back_up_pool(pool)
-        await open_next_round(pool, 1)
-        await update_checkpoint(pool.administrator, pool.directory / "admin")
         await pool.run_round(1)
-    (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()  # The newest checkpoint is of the opening.
+        await pool.wait_for_finality()
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
+        await recover_pool(pool, "a")
         await run_command(cluster.directory, "reconcile")
         members = json.loads(await run_command(cluster.directory, "members", "--json"))
         assert {member["name"]: member["state"] for member in members}["a"] == "suspended"
@@ -432,7 +366,7 @@ async def test_best_revision_after_the_backup_stays_the_best(pool, has_copy):
     if not has_copy:  # As on a site of an earlier release.
         (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink()
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
+        await recover_pool(pool, "a")
         await run_command(cluster.directory, "reconcile")
         assert (await open_next_round(pool, 3)).best_revision == 1
 
@@ -451,7 +385,7 @@ async def test_cancelled_revert_leaves_the_sites_copy_of_the_best_weights(pool):
         await run_command(pool.directory, "abort")
         await run_command(pool.directory, "revert", "--cancel")
     async with restore_cluster(pool) as cluster:
-        await report_heads(pool, "a")
+        await recover_pool(pool, "a")
         await run_command(cluster.directory, "reconcile")
         assert (await open_next_round(pool, 4)).best_revision == 1
 

@@ -1,7 +1,8 @@
-"""Backup, the loss of every node, restore, and reconciliation with the sites' heads."""
+"""Backup, the loss of every node, restore, and the recovery from the sites' logs."""
 
 import asyncio
 import time
+from collections.abc import Iterable
 from unittest.mock import Mock
 
 import pytest
@@ -11,45 +12,48 @@ from coframe.admin import restored_pool
 from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
-from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.admin.restored_pool import restore_pool
 from coframe.client.connection import Request
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
-from coframe.client.transport import PoolClient
+from coframe.client.log_file import LogFile
+from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import Witness
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
-from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.restore import HeadReport, RestoreStatus
+from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_WEIGHTS_PATH, LogSegment
+from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.rounds import RoundRecord, RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
-from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
+from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
-from coframe.site.key_recovery import recover_key, save_certificate
-from coframe.site.restore_reporter import report_head
 from coframe.site.work_directory import WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
+from tests.node.cluster.metadata_cluster import build_untrained_definition
 from tests.node.cluster.training_pool import TrainingPool
 
 
 def restore_cluster(pool: TrainingPool) -> LocalCluster:
+    """The sites are away until the test connects them."""
     directory = pool.directory.parent
+    pool.disconnect_witnesses()
     restore_pool(Backup(directory / "backup"), pool.directory, directory / "restored")
     return LocalCluster(directory / "restored")
 
 
-async def report_heads(pool: TrainingPool, names: str) -> None:
-    for name in names:
-        assert await report_head(pool.sites[name].pool, pool.sites[name].store.directory)
+async def recover_pool(pool: TrainingPool, names: Iterable[str]) -> RecoveryStatus:
+    pool.connect_witnesses(names)
+    pool.witness.start()
+    return await pool.wait_for_recovery()
 
 
 async def revoke_site(pool: TrainingPool, name: str) -> None:
@@ -72,22 +76,15 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
             await pool.allow_rounds(4)
             site = pool.sites["a"]
             await site.submit(await site.prepare_submission(await site.wait_for_round()))
+            await pool.wait_for_finality()
 
-        async with restore_cluster(pool) as cluster:
-            await pool.allow_rounds(5)
-
-            async def has_refused_to_open() -> bool:
-                return "the pool is read-only" in cluster.get_log_path(0).read_text()
-
-            await wait_until(has_refused_to_open)
+        async with restore_cluster(pool):
+            await pool.wait_for_recovery("ab")
             assert (await administrator.get_head()).message.number == 1
-            await report_heads(pool, "ab")
-            # Only the checkpoint shows that c, which was enrolled after the backup, may hold a later revision.
-            with expect_refusal(Reason.CONFLICT, "1 sites have not reported their heads, among them 'c'"):
-                await administrator.request("POST", "/v1/admin/restore/finish", object)
-            assert (await attempt_reconciliation(administrator)).pending_sites == ("c",)
-            await report_heads(pool, "c")
-            progress = await attempt_reconciliation(administrator)
+            pool.connect_witnesses("a")
+            # Only the site's log shows that c, which was enrolled after the backup, may hold a later revision.
+            assert (await pool.wait_for_recovery("bc")).missing_site_count == 1
+            progress = await recover_pool(pool, "abc")
             assert (progress.head_revision, progress.weights_revision, progress.round_number) == (3, 3, 4)
 
             entries = await pool.run_round(5)
@@ -102,7 +99,6 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
                 await site.pool.get_submission(3)
             summary = await replay_pool(administrator, 1)
             assert (summary.accepted_count, list(summary.lost_rounds)) == (5, [2, 3, 4])
-            assert not await report_head(site.pool, site.store.directory)
 
 
 async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
@@ -113,13 +109,14 @@ async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup", has_submissions=False)
             await revoke_site(pool, "b")
             await pool.run_round(2, "a")
+            await pool.wait_for_finality()
+            pool.sites["b"].witness.stop()
         (pool.sites["a"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
 
         async with restore_cluster(pool):
-            await report_heads(pool, "a")
+            await recover_pool(pool, "a")
             with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
                 await pool.sites["b"].pool.get_head()
-            await attempt_reconciliation(pool.administrator)
             await pool.run_round(3, "a")
             head = (await pool.administrator.get_head()).message
             assert (head.number, head.base_revision) == (3, 1)
@@ -137,15 +134,12 @@ async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path)
             await run_command(pool_path, "configure", "--set", "delta_access=open")
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await run_command(pool_path, "configure", "--set", "delta_access=restricted")
-            (pool_path / "admin" / CHECKPOINT_FILE_NAME).unlink()
+            LogFile(pool_path / "admin", Role.ADMINISTRATOR).path.unlink()
             assert (await pool.run_round(1))[1].verdict.refusal.reason == Reason.AUDIT_FAILED
-            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)  # As the daemon's poll does.
+            await pool.wait_for_finality()
 
         async with restore_cluster(pool):
-            # The restored pool must not replace the site's checkpoint by its own, older one.
-            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
-            await report_heads(pool, "ab")
-            await attempt_reconciliation(pool.administrator)
+            await recover_pool(pool, "ab")
             honest, forger = await pool.run_round(2)
             assert (honest.revision, forger.receipt) == (2, None)
             record = (await pool.administrator.get_round()).record.message
@@ -177,7 +171,7 @@ async def test_revert_and_pause_after_the_backup_are_recovered(pool_path, target
             await run_command(pool_path, "revert", target)
 
         async with restore_cluster(pool) as cluster:
-            await report_heads(pool, "b")
+            await recover_pool(pool, "b")
             output = await run_command(cluster.directory, "reconcile")
             assert f"from the weights of revision {expected_base}." in output and "The pool is paused." in output
             assert (await pool.administrator.get_settings()).last_round == 3
@@ -194,12 +188,12 @@ async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_p
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await run_command(pool_path, "revert", 0)
             await pool.run_round(2)
-            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
+            await pool.wait_for_finality()
         if not has_head_weights:
             (pool.sites["a"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
 
         async with restore_cluster(pool) as cluster:
-            await report_heads(pool, "a")
+            await recover_pool(pool, "a")
             await run_command(cluster.directory, "reconcile")
             if not has_head_weights:
                 with expect_refusal(Reason.NOT_FOUND, "no node has the revision blob"):
@@ -210,7 +204,7 @@ async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_p
             assert record.base_revision == expected_base and record.best_revision != 1
 
 
-async def test_revert_in_the_restored_pool_is_refused_until_the_reconciliation(pool_path):
+async def test_revert_in_the_restored_pool_is_refused_until_the_recovery(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
@@ -218,10 +212,9 @@ async def test_revert_in_the_restored_pool_is_refused_until_the_reconciliation(p
             await pool.run_round(1)
 
         async with restore_cluster(pool) as cluster:
-            with expect_refusal(Reason.CONFLICT, "read-only"):
+            with expect_refusal(Reason.UNAVAILABLE, "read-only"):
                 await run_command(cluster.directory, "revert", 0)
-            await report_heads(pool, "a")
-            await attempt_reconciliation(pool.administrator)
+            await recover_pool(pool, "a")
             await run_command(cluster.directory, "revert", 0)
             assert (await open_next_round(pool, 2)).base_revision == 0
 
@@ -236,164 +229,143 @@ async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_
             (result,) = await pool.administrator.list_results()
             report = await pool.administrator.download_message(result.message.report, RoundReport)
             assert (result.message.head_revision, report.best_revision) == (1, 0)
-            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
+            await pool.wait_for_finality()
 
         async with restore_cluster(pool):
-            await report_heads(pool, "a")
-            await attempt_reconciliation(pool.administrator)
+            await recover_pool(pool, "a")
             record = await open_next_round(pool, 2)
             assert (record.parent_revision, record.best_revision) == (1, 0)
 
 
 @pytest.mark.parametrize("command", [("revoke", "b"), ("enroll", "b", "--reissue", "--public-key", "1" * 64)])
 async def test_key_that_was_withdrawn_after_the_last_round_never_works_again(pool_path, command):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    """No site has stored the change. The administrator's directory has."""
+    async with TrainingPool(pool_path, 1, quorum=2) as pool:
         async with LocalCluster(pool_path):
-            await pool.enroll_sites("a", "b")
+            await pool.enroll_sites("a", "b", "c")
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
+            await pool.wait_for_finality()
+            pool.disconnect_witnesses()
             await run_command(pool_path, *command)
 
         async with restore_cluster(pool) as cluster:
-            for _ in ("before the other site's report", "after it"):
+            for _ in ("before the other sites' reports", "after them"):
                 with expect_refusal(Reason.UNAUTHENTICATED):
                     await pool.sites["b"].pool.get_head()
-                await report_heads(pool, "a")
+                await recover_pool(pool, "ac")
             if command[0] == "revoke":
-                assert "These members are revoked: 'b'." in await run_command(cluster.directory, "reconcile")
+                assert "These members are revoked: b." in await run_command(cluster.directory, "reconcile")
 
 
-async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_path):
+async def test_backup_from_before_any_site_joined_waits_for_those_that_the_administrator_has_seen(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
-            await pool.administrator.put_members([Member("a", invitation_hash="1" * 64)])
             await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.enroll_sites("a")
+            await pool.wait_for_finality()
+            await run_command(pool_path, "status")
         async with restore_cluster(pool):
-            assert (await attempt_reconciliation(pool.administrator)).pending_sites == ("a",)
+            await pool.wait_for_recovery("a")
 
 
-@pytest.mark.parametrize("is_recovered_before_reconciliation", [True, False])
-async def test_key_that_was_replaced_after_the_newest_roster_stays_replaced(
-    pool_path, is_recovered_before_reconciliation
-):
+async def test_key_that_was_replaced_after_the_backup_stays_replaced(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
-            await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
+            await write_backup(pool.administrator, pool_path.parent / "backup")
             old_client, directory = pool.sites["a"].pool, pool.sites["a"].store.directory
             stolen_directory = pool_path.parent / "stolen"
             for path in (directory, stolen_directory):
                 save_credentials(path, old_client.credentials)
-                await save_certificate(old_client, path)
             await rotate_key(directory)
 
-        async with restore_cluster(pool) as cluster, PoolClient(load_credentials(directory)) as new_client:
-            await cluster.wait_until_ready()
-            await report_heads(pool, "a")
-            with expect_refusal(Reason.CONFLICT, "cannot rotate its key while the pool is read-only"):
-                await rotate_key(stolen_directory)
-            if is_recovered_before_reconciliation:
-                assert await recover_key(new_client, directory)
-            await attempt_reconciliation(pool.administrator)
-            if not is_recovered_before_reconciliation:
-                await asyncio.to_thread(invoke_command, "site", "disclosure", "-d", directory)
+        async with restore_cluster(pool), PoolClient(load_credentials(directory)) as new_client:
+            with expect_refusal(Reason.UNAVAILABLE, "read-only"):
+                await rotate_key(stolen_directory, ClientOptions(retry_timeout_s=0))
+            async with Witness(new_client, LogFile(directory, Role.SITE)):
+                await pool.wait_for_recovery()
             assert (await new_client.get_member()).name == "a"
-            assert not await recover_key(old_client, stolen_directory)
-            await pool.allow_rounds(2)
-            record = (await new_client.get_round(after=1, wait_ms=20_000)).record.message
+            record = await open_next_round(pool, 2)
             roster = await pool.administrator.download_message(record.roster, Roster)
             assert roster.public_keys == {"a": new_client.credentials.key.public_key}
             with expect_refusal(Reason.UNAUTHENTICATED, "revoked or replaced"):
                 await old_client.get_member()
 
 
-async def test_checkpoint_that_no_site_supplies_stops_the_reconciliation(pool_path):
+async def test_site_that_has_lost_its_log_does_not_resume_the_pool(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
-            await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
-        (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(2)
+        await (site := pool.sites["a"]).close()
+        LogFile(site.store.directory, Role.SITE).path.unlink()
 
-        async with restore_cluster(pool) as cluster:
-            await report_heads(pool, "a")
-            with pytest.raises(CoframeError, match="no site has supplied the members of round 1"):
-                await attempt_reconciliation(pool.administrator)
-            await pool.allow_rounds(100)
-            output = await run_command(cluster.directory, "reconcile", "--keep-members")
-            assert "the head is 1." in output and "The pool is paused, because a `pool revert`" in output
-            assert (await pool.administrator.get_settings()).last_round == 1
+        restarted = SiteClient(site.store.directory, site.pool.credentials, site.contributor)
+        async with restore_cluster(pool) as cluster, restarted:
+            await restarted.witness.synchronize_log()
+            with pytest.raises(CoframeError, match="waits for 1 more of these sites: a"):
+                await run_command(cluster.directory, "reconcile", "--wait-s", 1)
 
 
-async def test_a_roster_neither_displaces_nor_replaces_a_checkpoint(pool_path):
-    """Site b knows the roster of round 2, reports first and withholds its checkpoint. That of site a is of round 1."""
+async def test_older_log_that_arrives_later_displaces_nothing(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
             await run_command(pool_path, "configure", "--set", "delta_access=open")
             await write_backup(pool.administrator, pool_path.parent / "backup")
-            await run_command(pool_path, "configure", "--set", "delta_access=restricted")
-            (pool_path / "admin" / CHECKPOINT_FILE_NAME).unlink()
             await pool.run_round(1)
-            checkpoint_path = pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME
-            checkpoint = checkpoint_path.read_bytes()
-            await pool.run_round(2)
-            checkpoint_path.write_bytes(checkpoint)
-            client, state = pool.sites["b"].pool, pool.sites["b"].store.state
-            roster = await pool.administrator.download_message(state.record.message.roster, Roster)
+            await pool.wait_for_finality()
+            pool.sites["b"].witness.stop()
+            await run_command(pool_path, "configure", "--set", "delta_access=restricted")
+            await pool.wait_for_finality()
+            LogFile(pool_path / "admin", Role.ADMINISTRATOR).path.unlink()
 
         async with restore_cluster(pool):
-            status = await client.request("GET", "/v1/restore", RestoreStatus)
-            report = HeadReport(status.restore_id, None, state.record, roster)
-            await client.request("POST", "/v1/restore/report", object, report)
-            await report_heads(pool, "a")
-            with pytest.raises(CoframeError, match="no site has supplied the members of round 2"):
-                await attempt_reconciliation(pool.administrator)
-            await attempt_reconciliation(pool.administrator, keep_members=True)
-            await pool.allow_rounds(3)
-            record = (await client.get_round(after=2, wait_ms=20_000)).record.message
+            pool.connect_witnesses("a")
+            await pool.wait_for_recovery("b")
+            pool.connect_witnesses("b")
+            await pool.wait_for_recovery()
+            record = await open_next_round(pool, 2)
             assert not (await pool.administrator.download_message(record.config, PoolConfig)).has_open_deltas
 
 
-async def test_tampered_reports_are_refused(pool_path):
+async def test_tampered_uploads_are_refused(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
+            await pool.wait_for_finality()
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
-            await pool.run_round(2)
-            _, first, second = await pool.administrator.list_revisions()
+            head = (await pool.administrator.get_head()).message
 
         async with restore_cluster(pool):
-            client, state = pool.sites["a"].pool, pool.sites["a"].store.state
-            status = await client.request("GET", "/v1/restore", RestoreStatus)
-            report = HeadReport(status.restore_id, state.head, state.record, None)
-            forged = client.credentials.key.sign_message(first.message)
-            for path, message, reason in [
-                ("revisions", [forged], Reason.INVALID_SIGNATURE),
-                ("revisions", [second], Reason.CONFLICT),
-                ("report", replace(report, head=forged), Reason.INVALID_SIGNATURE),
-                ("report", replace(report, restore_id="0" * 64), Reason.CONFLICT),
-                ("report", replace(report, roster=Roster({"intruder": "0" * 64})), Reason.PAYLOAD_HASH_MISMATCH),
+            client, log = pool.sites["a"].pool, pool.sites["a"].witness.log
+            status, changed_entry = await pool.wait_for_recovery("a"), replace(log.entries[-1], ciphertext=b"")
+            for segment, reason in [
+                (
+                    LogSegment(client.credentials.key.sign_message(log.head.message), log.entries),
+                    Reason.INVALID_SIGNATURE,
+                ),
+                (LogSegment(log.head, (*log.entries[:-1], changed_entry)), Reason.MALFORMED_REQUEST),
+                (LogSegment(log.head, log.entries[1:]), Reason.MALFORMED_REQUEST),
             ]:
                 with expect_refusal(reason):
-                    await client.request("POST", f"/v1/restore/{path}", object, message)
-            assert await client.request("GET", "/v1/restore", RestoreStatus) == status
+                    await client.request("POST", LOG_UPLOAD_PATH, object, segment)
+            assert await fetch_recovery_status(pool.administrator) == status
 
-            await client.request("POST", "/v1/restore/revisions", object, [first])
-            request = Request("PUT", "/v1/restore/weights/1", object, body=bytes(first.message.weights.size))
-            with expect_refusal(Reason.PAYLOAD_HASH_MISMATCH):
+            async def send_weights(digest: str, size: int) -> None:
+                request = Request("PUT", f"{RECOVERY_WEIGHTS_PATH}/{digest}", object, body=bytes(size))
                 await client.connection.run_operation(lambda attempt: attempt.send_request(request))
-            # Weights that another site has supplied meanwhile are acknowledged without being read.
-            request = Request("PUT", "/v1/restore/weights/0", object, body=bytes(80_000_000))
-            await client.connection.run_operation(lambda attempt: attempt.send_request(request))
-            await client.request("POST", "/v1/restore/checkpoint", object, EncryptedCheckpoint("0" * 64, b"damaged"))
-            await client.request("POST", "/v1/restore/report", object, report)
-            with expect_refusal(Reason.CONFLICT, "none has supplied the header of revision 2"):
-                await attempt_reconciliation(
-                    pool.administrator, keep_members=True
-                )  # The recorded report has no roster.
+
+            await client.request("POST", LOG_UPLOAD_PATH, object, LogSegment(log.head, log.entries))
+            with expect_refusal(Reason.PAYLOAD_HASH_MISMATCH):
+                await send_weights(head.weights.digest, head.weights.size)
+            await send_weights("0" * 64, 80_000_000)  # Weights that the pool does not need are not read.
+            assert (await recover_pool(pool, "a")).weights_revision == 1
 
 
 async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_the_backup_lacks(pool_path):
@@ -405,9 +377,9 @@ async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_t
             restore_cluster(pool) as cluster,
             PoolClient(load_credentials(cluster.directory / "admin")) as client,
         ):
-            await attempt_reconciliation(client)
-            assert await client.request("GET", "/v1/admin/restore", object) is None
-            with expect_refusal(Reason.UNAUTHENTICATED, "is not enrolled"):
+            await run_command(cluster.directory, "reconcile")
+            assert (await fetch_recovery_status(client)).state == "serving"
+            with expect_refusal(Reason.UNAUTHENTICATED):
                 await pool.administrator.list_members()
 
 
@@ -418,12 +390,9 @@ async def test_a_restore_gives_no_access_to_a_reader_that_was_revoked_after_the_
         async with LocalCluster(pool_path):
             await pool.administrator.put_members([Member(reader.name, role, reader.key.public_key)])
             await write_backup(pool.administrator, pool_path.parent / "backup")
-            await revoke_site(pool, reader.name)
+            await run_command(pool_path, "revoke", reader.name)
         async with restore_cluster(pool) as cluster, PoolClient(reader) as client:
-            if role is Role.ADMINISTRATOR:
-                with pytest.raises(CoframeError, match="administrators 'reader' may have revoked a site"):
-                    await attempt_reconciliation(pool.administrator)
-            await attempt_reconciliation(pool.administrator, keep_members=role is Role.ADMINISTRATOR)
+            await run_command(cluster.directory, "reconcile")
             with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
                 await client.get_head()
             await asyncio.to_thread(
@@ -493,7 +462,7 @@ async def test_interrupted_restore_can_be_repeated(pool_path, monkeypatch):
         with pytest.raises(CoframeError, match="is not empty"):
             restore_cluster(pool)
         async with cluster:
-            await attempt_reconciliation(pool.administrator)
+            await recover_pool(pool, "")
 
 
 async def test_interrupted_reconciliation_can_be_repeated(pool_path, monkeypatch):
@@ -504,16 +473,14 @@ async def test_interrupted_reconciliation_can_be_repeated(pool_path, monkeypatch
             with monkeypatch.context() as patch, pytest.raises(InterruptedError):
                 patch.setattr(PoolClient, "get_settings", Mock(side_effect=InterruptedError))
                 await run_command(cluster.directory, "reconcile")
-            assert "The pool is paused" in await run_command(cluster.directory, "reconcile")
-            assert (cluster.directory / "admin" / CHECKPOINT_FILE_NAME).exists()
-            with pytest.raises(CoframeError, match="already reconciled"):
-                await run_command(cluster.directory, "reconcile")
+            for _ in range(2):
+                assert "The pool is paused" in await run_command(cluster.directory, "reconcile")
 
 
-async def test_repeated_upgrade_stores_the_checkpoint(pool_path):
+async def test_repeated_upgrade_stores_the_log(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1), LocalCluster(pool_path):
         assert "already has format version" in await run_command(pool_path, "upgrade")
-        assert (pool_path / "admin" / CHECKPOINT_FILE_NAME).exists()
+        assert LogFile(pool_path / "admin", Role.ADMINISTRATOR).path.exists()
 
 
 async def test_the_age_of_a_restored_round_counts_from_the_start_of_the_node(pool_path):

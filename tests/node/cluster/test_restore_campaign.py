@@ -7,7 +7,6 @@ import asyncio
 import json
 import os
 import random
-import shutil
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -23,13 +22,10 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.warehouse import create_stem, generate_episodes
-from coframe.site.checkpoint_file import update_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
-from coframe.site.key_recovery import CERTIFICATE_FILE_NAME, recover_key, save_certificate
-from coframe.site.restore_reporter import report_head
 from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.test_restore import run_command
@@ -83,7 +79,6 @@ class Campaign:
         save_credentials(self.root / "sites" / name, Credentials(self.pool.credentials.identity, name, key))
         await self.run_command("enroll", name, "--public-key", key.public_key)
         await self.start_site(name)
-        await save_certificate(self.pool.sites[name].pool, self.root / "sites" / name)
 
     async def toggle_revocation(self) -> None:
         name = self.random.choice(sorted(self.pool.sites))
@@ -97,11 +92,7 @@ class Campaign:
         directory = self.directory / "admin" if name == "admin" else self.root / "sites" / name
         copy = self.root / f"replaced-{len(self.replaced_directories)}"
         save_credentials(copy, load_credentials(directory))
-        if (directory / CERTIFICATE_FILE_NAME).exists():
-            shutil.copy(directory / CERTIFICATE_FILE_NAME, copy)
         self.replaced_directories.append(copy)
-        if name != "admin":
-            await recover_key(self.pool.sites[name].pool, directory)
         await rotate_key(directory)
         await (self.connect_administrator() if name == "admin" else self.start_site(name))
 
@@ -132,12 +123,8 @@ class Campaign:
             await self.configure_deadline(SHORT_DEADLINE_S if is_short else LONG_DEADLINE_S)
         self.round_number += 1
         print("round", self.round_number, "with", names)
-        for name in names:  # As `site run` does at its start.
-            await recover_key(self.pool.sites[name].pool, self.root / "sites" / name)
         entries = await self.pool.run_round(self.round_number, "".join(names))
         assert is_short or all(entry.verdict is not None and entry.verdict.refusal is None for entry in entries)
-        for name in self.random.sample(names, self.random.randint(0, len(names))):  # As its periodic poll does.
-            await update_checkpoint(self.pool.sites[name].pool, self.root / "sites" / name)
         revisions = [signed.message for signed in await self.pool.administrator.list_revisions()]
         assert revisions[: len(self.revisions)] == self.revisions
         if len(revisions) > len(self.revisions):
@@ -149,17 +136,17 @@ class Campaign:
         names = self.random.sample(sorted(self.pool.sites), len(self.pool.sites))
         while True:
             try:
-                print(await self.run_command("reconcile", "--wait-s", 0))
+                print(await self.run_command("reconcile", "--wait-s", 1))
                 return
             except CoframeError as error:
                 print(error)
-                assert "have not reported" in str(error) and names
-            site = self.pool.sites[names.pop()]
-            await recover_key(site.pool, site.store.directory)
-            assert await report_head(site.pool, site.store.directory)
+                assert "more of these sites" in str(error) and names
+            await self.pool.sites[name := names.pop()].witness.fetch_current_log()
+            self.pool.connect_witnesses([name])
 
     async def lose_and_restore_pool(self) -> None:
         await self.cluster.aclose()
+        self.pool.disconnect_witnesses()
         self.restore_count += 1
         restored = self.root / f"restored-{self.restore_count}"
         restore_pool(Backup(self.root / "backup"), self.directory, restored)
@@ -167,6 +154,7 @@ class Campaign:
         await self.cluster.enter_async_context(LocalCluster(restored))
         await self.connect_administrator()
         await self.reconcile_pool()
+        self.pool.connect_witnesses(self.pool.sites)
         await self.check_chain()
         await self.check_members()
         assert json.loads(await self.run_command("configure", "--json"))["rounds"]["deadline_s"] == self.deadline_s
@@ -187,14 +175,11 @@ class Campaign:
 
     async def check_members(self) -> None:
         revoked_names = {member.name for member in await self.pool.administrator.list_members() if member.is_revoked}
-        assert revoked_names >= self.revoked_names
-        if reinstated_names := sorted(revoked_names - self.revoked_names):  # A restore lifts no revocation.
-            await self.run_command("reinstate", *reinstated_names)
-        for name, site in self.pool.sites.items():
-            assert await recover_key(site.pool, site.store.directory) == (name not in self.revoked_names)
+        assert revoked_names == self.revoked_names
+        for name in self.list_active_names():
+            assert (await self.pool.sites[name].pool.get_member()).name == name
         for directory in self.replaced_directories:
             async with PoolClient(load_credentials(directory)) as client:
-                assert not await recover_key(client, directory)
                 with expect_refusal(Reason.UNAUTHENTICATED):
                     await client.get_member()
 

@@ -2,21 +2,25 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import Self
 
 from msgspec.structs import replace
 
 from coframe.admin.pool_directory import create_pool
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.client.credentials import Credentials
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import Witness
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.warehouse import create_stem, generate_episodes
@@ -24,6 +28,7 @@ from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.state import HistoryEntry
 from tests.administration.live_pool import remove_gate_limits
+from tests.node.cluster.metadata_cluster import wait_until
 
 MODEL = MODEL_PRESETS["small"]
 
@@ -54,14 +59,49 @@ class TrainingPool(AsyncExitStack):
         self.administrator = PoolClient(self.credentials, ClientOptions(retry_timeout_s=90))
         self.push_async_callback(self.administrator.close)
         self.sites: dict[str, SiteClient] = {}
+        # It answers the restarts of a pool without sites. Unlike a command's, its log is not in ``admin/``.
+        self.witness = Witness(self.administrator)
+
+    async def __aenter__(self) -> Self:
+        await self.enter_async_context(self.witness)
+        return self
 
     async def enroll_sites(self, *names: str, contributor_type: type[Contributor] = Contributor) -> None:
         for name in names:
             credentials = Credentials(self.credentials.identity, name, SigningKey.generate())
             source = EpisodeSource(generate_episodes(create_stem(MODEL), len(self.sites), 32))
             site = SiteClient(self.directory.parent / "sites" / name, credentials, contributor_type(source))
-            self.sites[name] = await self.enter_async_context(site)
             await self.administrator.put_members([Member(name, public_key=credentials.key.public_key)])
+            self.sites[name] = await self.enter_async_context(site)
+
+    def disconnect_witnesses(self) -> None:
+        """A site is a witness from its enrollment on, also while it takes part in no round."""
+        for witness in (self.witness, *(site.witness for site in self.sites.values())):
+            witness.stop()
+
+    def connect_witnesses(self, names: Iterable[str]) -> None:
+        for name in names:
+            self.sites[name].witness.start()
+
+    async def wait_for_finality(self) -> None:
+        """Return once the connected witnesses have made every entry so far final."""
+
+        async def is_final() -> bool:
+            await self.witness.synchronize_log()
+            return self.witness.log.final_index == self.witness.log.head.message.index
+
+        await wait_until(is_final)
+
+    async def wait_for_recovery(self, pending_names: Iterable[str] = ()) -> RecoveryStatus:
+        """Return once the pool waits for exactly ``pending_names``, or without any once it serves."""
+        expected, statuses = tuple(pending_names), []
+
+        async def has_expected_status() -> bool:
+            statuses.append(status := await fetch_recovery_status(self.administrator))
+            return status.pending_sites == expected and (status.state == "serving") == (not expected)
+
+        await wait_until(has_expected_status)
+        return statuses[-1]
 
     async def allow_rounds(self, last_round: int | None) -> None:
         await self.administrator.put_settings(replace(await self.administrator.get_settings(), last_round=last_round))

@@ -46,7 +46,7 @@ def restore_backup(
             backup, pool_directory, output_directory, on_progress, allow_unsigned, node_count=node_count
         )
     if backup.manifest.signature is UNSET:
-        click.echo("warning: the backup has no signature; check `pool members` before `pool reconcile`", err=True)
+        click.echo("warning: the backup has no signature; check `pool members` before `pool resume`", err=True)
     for warning in placement.warnings:
         click.echo(f"warning: {warning}", err=True)
     click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")

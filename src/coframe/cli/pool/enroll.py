@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 
 from coframe.admin.node_changes import fetch_node_status
 from coframe.cli.addresses import DEFAULT_FIRST_PORT, parse_address
-from coframe.cli.client import change_members, run_with_checkpoint
+from coframe.cli.client import change_members, run_with_log
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.invitation_seed import SEED_FILE_NAME, hold_invitation_seed
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
@@ -52,7 +52,7 @@ def enroll_members(
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
-    enrollments = run_with_checkpoint(
+    enrollments = run_with_log(
         credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses)
     )
     if csv_path is not None:

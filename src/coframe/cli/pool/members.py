@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from coframe.cli.client import change_members, run_with_checkpoint
+from coframe.cli.client import change_members, run_with_log
 from coframe.cli.pool.roster import normalize_name
 from coframe.cli.pool.started_commands import StartedReinstatement
 from coframe.client.transport import PoolClient
@@ -31,7 +31,7 @@ def revoke_members(names: Sequence[str], credentials: Path) -> None:
             message = f"warning: {site_count} sites remain and the quorum is {config.rounds.quorum}; no round can open"
             click.echo(message, err=True)
 
-    run_with_checkpoint(credentials, put_revocations)
+    run_with_log(credentials, put_revocations, awaits_sites=True)
 
 
 async def _check_later_suspensions(client: PoolClient, credentials: Path, members: Sequence[Member]) -> None:
@@ -59,7 +59,7 @@ def reinstate_members(names: Sequence[str], credentials: Path) -> None:
         await change_members(client, "POST", "/v1/admin/reinstatements", reinstated)
         click.echo(f"Reinstated from the next round: {', '.join(reinstated)}")
 
-    run_with_checkpoint(credentials, put_reinstatements)
+    run_with_log(credentials, put_reinstatements)
     StartedReinstatement.delete_record(credentials)
 
 

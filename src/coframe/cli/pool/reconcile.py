@@ -5,79 +5,69 @@ import time
 from pathlib import Path
 
 import click
-from msgspec import UNSET
 
-from coframe.admin.reconciliation import attempt_reconciliation, complete_progress, fetch_progress, format_names
-from coframe.cli.client import run_with_checkpoint
+from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_status
+from coframe.cli.client import run_with_log
 from coframe.cli.output import print_json
-from coframe.cli.pool.started_commands import StartedReconciliation
 from coframe.client.transport import PoolClient
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.restore import RestoreProgress
-from coframe.site.checkpoint_file import send_checkpoint
+from coframe.protocol.recovery import RecoveryStatus
+from coframe.protocol.signatures import Signer, SigningKey
+from coframe.replay.explanation import format_names
 
-POLL_INTERVAL_S = 1.0
+POLL_INTERVAL_S = 0.2
 
 
-def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json: bool) -> None:
-    def record_progress(progress: RestoreProgress) -> None:
-        StartedReconciliation(progress).save_record(credentials)
+def reconcile_pool(credentials: Path, wait_s: float, abandons_sites: bool, keep_members: bool, as_json: bool) -> None:
+    """``keep_members`` has no effect: the pool log has every revocation."""
 
-    async def wait_for_reports(client: PoolClient) -> RestoreProgress:
-        deadline, started = time.monotonic() + wait_s, StartedReconciliation.load_record(credentials)
-        if started is not None and await fetch_progress(client) is None:
-            click.echo("An interrupted command has already finished the reconciliation.", err=True)
-            return await complete_progress(client, started.progress)
-        if await client.request("GET", "/v1/restore", object) is not None:
-            await send_checkpoint(client, credentials)
-        click.echo(f"Waiting up to {wait_s:g} s for every site's report.", err=True)
-        while (progress := await attempt_reconciliation(client, keep_members, record_progress)).pending_sites:
-            if time.monotonic() >= deadline:
-                raise CoframeError(
-                    f"sites {format_names(progress.pending_sites)} have not reported, and may hold a revision after "
-                    f"{progress.head_revision}; have them start `coframe site run`. Run `coframe pool revoke` for "
-                    "each that is gone or has never joined, even if it is revoked already; `pool reinstate` undoes "
-                    "that after the reconciliation"
-                )
+    async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
+        deadline = time.monotonic() + wait_s
+        if (await fetch_recovery_status(client)).state != "serving":
+            click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
+        while (status := await fetch_recovery_status(client)).state != "serving":
+            # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
+            if status.missing_site_count and time.monotonic() >= deadline:
+                break
             await asyncio.sleep(POLL_INTERVAL_S)
-        return progress
+        return status
 
-    async def finish_restore(client: PoolClient) -> tuple[RestoreProgress, list[str], bool]:
-        progress = await wait_for_reports(client)
+    async def resume_pool(client: PoolClient) -> tuple[RecoveryStatus, list[str], bool]:
+        if (status := await wait_for_sites(client)).state != "serving":
+            if not abandons_sites:
+                raise CoframeError(describe_recovery(status) or "")
+            seed = NodeDirectory(get_node_directory(credentials.parent, 0)).load_secrets().signing_key
+            kept = await declare_discontinuity(client, Signer(SigningKey(bytes.fromhex(seed))))
+            click.echo(
+                f"Signed a discontinuity after revision {kept.revision}. Whatever only these sites stored is "
+                f"abandoned: {format_names(status.pending_sites)}. Run `coframe pool revoke` for each that is gone, "
+                "and repeat any recent revocation that `coframe pool members` does not show.",
+                err=True,
+            )
+            while (status := await fetch_recovery_status(client)).state == "recovering":
+                await asyncio.sleep(POLL_INTERVAL_S)
         last_round = (await client.get_settings()).last_round
-        is_paused = last_round is not None and last_round <= progress.round_number
-        return progress, [member.name for member in await client.list_members() if member.is_revoked], is_paused
+        is_paused = last_round is not None and last_round <= status.round_number
+        return status, [member.name for member in await client.list_members() if member.is_revoked], is_paused
 
-    progress, revoked_names, is_paused = run_with_checkpoint(credentials, finish_restore)
+    status, revoked_names, is_paused = run_with_log(credentials, resume_pool)
     if as_json:
-        print_json(progress)
+        print_json(status)
     else:
-        _print_summary(progress, revoked_names)
-    if is_paused and (progress.is_roster_outdated or progress.other_administrators):
-        click.echo(
-            "The pool is paused, because a `pool revert`, `pause` or `configure` since round "
-            f"{progress.settings_round} may be missing. Repeat any that is missing, then run `coframe pool resume`.",
-            err=as_json,
-        )
-    elif is_paused:
+        _print_summary(status, revoked_names)
+    if is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
-    StartedReconciliation.delete_record(credentials)
 
 
-def _print_revoked_names(names: list[str]) -> None:
-    if names:
-        click.echo(f"These members are revoked: {format_names(names)}. `pool reinstate` those that you trust.")
-
-
-def _print_summary(progress: RestoreProgress, revoked_names: list[str]) -> None:
-    if progress.are_disks_current:
-        click.echo("No member knows a later round than the nodes, so their rounds continue.")
-        _print_revoked_names(revoked_names)
+def _print_summary(status: RecoveryStatus, revoked_names: list[str]) -> None:
+    if not status.lost_round_count:
+        click.echo("The pool is serving. Its last start lost no round.")
         return
-    source = "backup" if progress.are_disks_current is UNSET else "nodes' disks"
-    click.echo(f"The {source} ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
-    if progress.round_number > progress.backup_round:
-        click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
-    click.echo(f"The members and their suspensions are those of round {progress.members_round}.")
-    _print_revoked_names(revoked_names)
-    click.echo(f"Round {progress.round_number + 1} starts from the weights of revision {progress.weights_revision}.")
+    first_lost_round = status.round_number - status.lost_round_count + 1
+    click.echo(f"The nodes started at revision {status.backup_revision}, and resumed at {status.head_revision}.")
+    click.echo(f"The reports of rounds {first_lost_round} to {status.round_number} are lost.")
+    if revoked_names:
+        click.echo(f"These members are revoked: {format_names(revoked_names)}.")
+    click.echo(f"Round {status.round_number + 1} starts from the weights of revision {status.weights_revision}.")

@@ -7,12 +7,14 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from coframe.cli.client import check_revision_number, run_with_checkpoint, run_with_client
+from coframe.admin.reconciliation import fetch_recovery_status
+from coframe.cli.client import check_revision_number, run_with_client, run_with_log
 from coframe.cli.pool.started_commands import StartedAbort, StartedRevert
 from coframe.client.transport import PoolClient
+from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import Signed
 
@@ -40,6 +42,9 @@ def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> 
         raise CoframeError("give either a revision or --cancel")
 
     async def set_revert(client: PoolClient, settings: PoolSettings) -> PoolSettings:
+        if (status := await fetch_recovery_status(client)).state == "recovering":
+            # Its head may be outdated, and a repetition would take a recovered revision for this revert.
+            raise UnavailableError(describe_recovery(status) or "")
         check_revision_number(revision, head_revision := (await client.get_head()).message.number)
         if revision is not None:
             StartedRevert(revision, head_revision, hash_message(settings)).save_record(credentials)
@@ -49,7 +54,7 @@ def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> 
     if (
         started is not None
         and started.revision == revision
-        and run_with_checkpoint(credentials, lambda client: _is_revert_requested(client, credentials, started))
+        and run_with_log(credentials, lambda client: _is_revert_requested(client, credentials, started))
     ):
         StartedRevert.delete_record(credentials)
         click.echo(f"An interrupted command has already requested the revert to revision {revision}. It is pending.")
@@ -133,4 +138,4 @@ def update_settings(
                 if error.reason != Reason.CONFLICT or remaining_count == 0:
                     raise
 
-    run_with_checkpoint(credentials, compare_and_swap)
+    run_with_log(credentials, compare_and_swap)

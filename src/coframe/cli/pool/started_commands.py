@@ -6,7 +6,6 @@ from typing import ClassVar, Literal, Self
 
 from coframe.protocol.encoding import Count, Digest, Message, encode_message
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.restore import RestoreProgress
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 
@@ -51,11 +50,6 @@ class StartedReinstatement(StartedCommand, frozen=True):
     FILE_NAME: ClassVar[str] = ".coframe-reinstate.json"
     names: tuple[str, ...]
     ended_round: Count  # The newest before the request.
-
-
-class StartedReconciliation(StartedCommand, frozen=True):
-    FILE_NAME: ClassVar[str] = ".coframe-reconcile.json"
-    progress: RestoreProgress  # The pool deletes it when the reconciliation finishes.
 
 
 class StartedNodeChange(StartedCommand, frozen=True):

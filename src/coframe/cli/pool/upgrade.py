@@ -7,7 +7,7 @@ import click
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from coframe.cli.client import fetch_revision, run_with_checkpoint, run_with_client
+from coframe.cli.client import fetch_revision, run_with_client, run_with_log
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.cli.pool.upgrade_check import OutdatedPrograms, find_outdated_programs
@@ -31,8 +31,8 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
     is_refused = bool(outdated.nodes) and not is_forced
     is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
     config = _store_upgrade(credentials) if is_changed else previous
-    if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no checkpoint.
-        run_with_checkpoint(credentials, PoolClient.get_settings)
+    if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no log.
+        run_with_log(credentials, PoolClient.get_settings)
     if as_json:
         summary = {"version": config.version, "is_changed": is_changed}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})

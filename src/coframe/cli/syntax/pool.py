@@ -153,7 +153,7 @@ _SETUP_COMMANDS = (
     LazyCommand(
         "restore",
         "pool.backup:restore_backup",
-        "Rebuild every node after the loss of a majority. No round opens until `pool reconcile` succeeds.",
+        "Rebuild every node after the loss of a majority. It resumes once enough sites have answered.",
         Argument(["backup_directory"], type=DIRECTORY, help="The directory that `pool backup` wrote."),
         _POOL_DIRECTORY_ARGUMENT,
         _OUTPUT_DIRECTORY_OPTION,
@@ -163,10 +163,15 @@ _SETUP_COMMANDS = (
     LazyCommand(
         "reconcile",
         "pool.reconcile:reconcile_pool",
-        "End the read-only state after a restore or --trust-disk, once every site has reported its newest revision.",
+        "Wait until the pool has resumed after a restore or a restart of its nodes, and show what it has recovered.",
         _CREDENTIALS_OPTION,
-        Option(["--wait-s"], type=DurationRange(min=0), default=60, help="How long to wait for the sites' reports."),
-        Option(["--keep-members"], is_flag=True, help="Confirm that the pool has every revocation."),
+        Option(["--wait-s"], type=DurationRange(min=0), default=60, help="How long to wait for the sites."),
+        Option(
+            ["--abandon-sites", "abandons_sites"],
+            is_flag=True,
+            help="After the wait, sign a discontinuity: continue without the missing sites and what only they stored.",
+        ),
+        Option(["--keep-members"], is_flag=True, hidden=True, help="Has no effect."),
         JSON_OPTION,
     ),
 )

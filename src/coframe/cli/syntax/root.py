@@ -123,7 +123,7 @@ _NODE_RUN_COMMAND = LazyCommand(
     Option(
         ["--trust-disk"],
         is_flag=True,
-        help="Recover with a majority, without the absent nodes. The pool is read-only until `pool reconcile`.",
+        help="Recover with a majority, without the absent nodes. The pool resumes once enough sites answer.",
     ),
 )
 

@@ -1,5 +1,6 @@
 """Tells running sites the nodes' addresses as soon as they change, and judges which of them the sites know."""
 
+import asyncio
 import time
 from collections.abc import Collection
 
@@ -27,7 +28,7 @@ async def get_node_urls(call: Call, member: Member) -> tuple[str, ...]:
     if call.request.query.get("known") == hash_node_urls(urls):
         if node_set is not None and member.role == Role.SITE:
             await record_known_urls(runtime.metadata, member.name, urls)
-        await call.context.start_check.wait_for_new_check(call.get_wait_time_s())
+        await asyncio.sleep(call.get_wait_time_s())
     return urls
 
 

@@ -10,13 +10,14 @@ import structlog
 from aiohttp import web
 
 from coframe.node.api import (
+    backup_routes,
     chain_routes,
-    checkpoint_routes,
     error_report_routes,
+    log_routes,
     member_routes,
     node_routes,
     proof_routes,
-    restore_routes,
+    recovery_routes,
     submission_routes,
 )
 from coframe.node.api.calls import Call, Route
@@ -26,11 +27,10 @@ from coframe.node.api.refusal_pauses import create_pause_middleware, record_call
 from coframe.node.api.releases import check_caller_release
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
+from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from coframe.protocol.members import Member
-from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.fetching import MissingPiecesError
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
@@ -40,12 +40,13 @@ from coframe.storage.metadata.write_conditions import require_for_writes
 ROUTES = [
     *submission_routes.ROUTES,
     *chain_routes.ROUTES,
-    *checkpoint_routes.ROUTES,
+    *backup_routes.ROUTES,
     *error_report_routes.ROUTES,
+    *log_routes.ROUTES,
     *member_routes.ROUTES,
     *node_routes.ROUTES,
     *proof_routes.ROUTES,
-    *restore_routes.ROUTES,
+    *recovery_routes.ROUTES,
 ]
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 # A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.
@@ -103,22 +104,23 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)
-        member = await authenticate_caller()
+        try:
+            member = await authenticate_caller()
+        except RefusalError as error:
+            if route.unenrolled_handler is None or error.reason is not Reason.UNAUTHENTICATED:
+                raise
+            return await handle_unenrolled_key(route.unenrolled_handler, request)
         guard.record_request(request, member.name)
         record_caller(request, is_member=True)
         condition = build_caller_condition(member, route.admits_revoked)
-        with context.limits.admit_request(member), require_for_writes(condition):
+        with context.limits.admit_request(member), require_for_writes(condition), attribute_entries(member.name):
             check_caller_release(call, member)
             if member.role not in route.roles:
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"
                 raise RefusalError(Reason.FORBIDDEN, message)
-            if (
-                "wait_ms" in request.query
-                and member.is_active_site
-                and context.start_check.claim_notification(member.name)
-            ):
-                call = replace(call, max_wait_ms=0)
+            if route.requires_serving:
+                await context.ledger.log.require_serving()
             try:
                 reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
             except (AbsentRoundBlobError, MissingPiecesError) as error:  # A client takes either for a deleted blob.
@@ -127,7 +129,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 raise
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 
-    async def handle_unenrolled_key(handler: Callable[[Call], Awaitable[Member]], request: web.Request) -> web.Response:
+    async def handle_unenrolled_key(handler: Callable[[Call], Awaitable[object]], request: web.Request) -> web.Response:
         record_caller(request, is_member=False)
         return build_reply(await handler(verify_request(request)))
 
@@ -144,16 +146,12 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                     raise UnavailableError(failure)
         return web.Response(text="ready\n")
 
-    async def add_start_check_header(_: web.Request, response: web.StreamResponse) -> None:
-        if (check_id := context.start_check.check_id) is not None:
-            response.headers[START_CHECK_HEADER] = check_id
-
     async def add_request_digest(request: web.Request, response: web.StreamResponse) -> None:
         if authorization := request.headers.get("Authorization"):
             response.headers[REQUEST_DIGEST_HEADER] = compute_request_digest(authorization)
 
     application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
-    application.on_response_prepare.extend((add_release_header, add_start_check_header, add_request_digest))
+    application.on_response_prepare.extend((add_release_header, add_request_digest))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )

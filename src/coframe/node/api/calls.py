@@ -33,7 +33,6 @@ class Call:
     public_key: str
     body_hash: str | None
     check_caller: Callable[[], Awaitable[object]] | None = None  # Raises if the key has lost its access.
-    max_wait_ms: int = MAX_WAIT_MS
 
     def get_count(self, name: str, default: int | None = None) -> int:
         """Return the path or query parameter ``name`` as a non-negative integer."""
@@ -46,7 +45,7 @@ class Call:
         return int(text)
 
     def get_wait_time_s(self) -> float:
-        return min(self.get_count("wait_ms", 0), self.max_wait_ms) / 1000
+        return min(self.get_count("wait_ms", 0), MAX_WAIT_MS) / 1000
 
     async def wait_until(self, predicate: Callable[[], bool]) -> None:
         """Long-poll the round state for up to ``wait_ms``. A node that is cut off sends the caller elsewhere."""
@@ -98,6 +97,8 @@ class Route:
     roles: frozenset[Role]
     handler: Callable[[Call, Member], Awaitable[object]]
     admits_revoked: bool = False  # The handler then decides what the last key of a revoked site may do.
+    requires_serving: bool = False  # During a recovery, the request gets ``RecoveringError``.
+    unenrolled_handler: Callable[[Call], Awaitable[object]] | None = None  # For a key that no member holds.
 
 
 ANY_ROLE = frozenset(Role)

@@ -8,7 +8,6 @@ from http import HTTPStatus
 import msgspec
 from aiohttp import web
 
-from coframe.node.api import rollback_routes
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.interim_replies import get_queue_timeout, wait_with_interim_replies
@@ -36,7 +35,8 @@ def _get_page(call: Call) -> tuple[int, int]:
 
 
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
-    return call.context.runtime.keys.signer.sign_message((await call.context.view.refresh()).head)
+    head = await call.context.ledger.find_final_head(await call.context.view.refresh())
+    return call.context.runtime.keys.signer.sign_message(head)
 
 
 async def get_next_round(call: Call, caller: Member) -> NextRound:
@@ -61,12 +61,16 @@ async def get_next_round(call: Call, caller: Member) -> NextRound:
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
     revisions = await call.context.ledger.list_revisions(*_get_page(call))
+    final_number = await call.context.ledger.log.limit_to_final(revisions[-1].number if revisions else 0)
+    revisions = [revision for revision in revisions if revision.number <= final_number]
     return list(map(call.context.runtime.keys.signer.sign_message, revisions))
 
 
 async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
     start, limit = _get_page(call)
     results = await call.context.ledger.list_results(max(start, 1), limit)
+    final_number = await call.context.ledger.log.limit_to_final(results[-1].head_revision if results else 0)
+    results = [result for result in results if result.head_revision <= final_number]
     return list(map(call.context.runtime.keys.signer.sign_message, results))
 
 
@@ -135,7 +139,6 @@ async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web
 
 
 ROUTES = [
-    *rollback_routes.ROUTES,
     Route("GET", "/v1/head", ANY_ROLE, get_head),
     Route("GET", "/v1/next-round", ANY_ROLE, get_next_round),
     Route("GET", "/v1/revisions", ANY_ROLE, list_revisions),

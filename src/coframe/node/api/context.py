@@ -1,13 +1,21 @@
 """What every handler of one API worker shares."""
 
 import time
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
 from coframe.node.api.transfer_monitor import TransferMonitor
-from coframe.node.rate_limits import DownloadQueue, MemberLimits, TokenBucket, create_error_report_buckets
+from coframe.node.rate_limits import (
+    DownloadQueue,
+    MemberLimits,
+    TokenBucket,
+    UploadPermits,
+    create_error_report_buckets,
+)
+from coframe.node.recovery.replies import ReplyRecorder
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.ledger import Ledger
@@ -15,9 +23,7 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.state.site_releases import ReleaseRecorder
-from coframe.node.state.start_check import StartCheck
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
 
@@ -39,13 +45,14 @@ class ApiContext:
     public_blobs: set[BlobRef] = field(default_factory=set)  # Configurations, assets and the genesis weights.
     private_blobs: set[BlobRef] = field(default_factory=set)  # Stored records whose content no site may read.
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
-    checkpoints: TaskCache[str, EncryptedCheckpoint] = field(default_factory=lambda: TaskCache(1))
+    recovery_uploads: UploadPermits = field(default_factory=UploadPermits)
+    log_updates: TaskCache[Hashable, bytes] = field(default_factory=lambda: TaskCache(4))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
 
     @cached_property
-    def start_check(self) -> StartCheck:
-        return StartCheck(self.runtime.metadata)
+    def replies(self) -> ReplyRecorder:
+        return ReplyRecorder(self.runtime.metadata)
 
     @cached_property
     def archive_markers(self) -> ArchiveMarkers:

@@ -4,21 +4,25 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
 from coframe.aggregation.config import check_withheld_episodes
 from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
-from coframe.node.api import restore_routes
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
+from coframe.node.api.recovery_routes import hold_change
+from coframe.node.recovery.inputs import HeldChange
 from coframe.node.state.completed_requests import apply_once
+from coframe.node.state.membership import require_members
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.protocol.members import KeyCertificate, Member, MemberName
+from coframe.protocol.members import Member, MemberName
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.storage.clock import get_unix_time_ms
@@ -26,26 +30,13 @@ from coframe.storage.clock import get_unix_time_ms
 MAX_MEMBER_LIST_SIZE = 16 << 20  # About 50,000 members.
 MAX_ASSETS_SIZE = 1 << 30
 WEIGHTS_TIMEOUT_S = 100.0  # A client abandons a request after 120 s of interim replies.
-MAX_UNENROLLED_BODY_SIZE = 2 << 10  # A certificate for the longest name, with every character escaped.
+MAX_UNENROLLED_BODY_SIZE = 2 << 10
 
 
 async def join_pool(call: Call) -> Member:
     token = (await call.read_message(JoinRequest, MAX_UNENROLLED_BODY_SIZE)).token
+    await call.context.ledger.log.require_serving()  # The invitation may be in a log that is yet to arrive.
     return await call.context.membership.redeem_invitation(token, call.public_key)
-
-
-async def recover_key(call: Call) -> Member:
-    signed = await call.read_message(Signed[KeyCertificate], MAX_UNENROLLED_BODY_SIZE)
-    certificate = call.context.runtime.keys.trust_root.verify_message(signed)
-    if certificate.public_key != call.public_key:
-        message = f"the certificate is for key {certificate.public_key}, but {call.public_key} signed the request"
-        raise RefusalError(Reason.UNAUTHENTICATED, message)
-    return await call.context.membership.recover_key(certificate)
-
-
-async def get_certificate(call: Call, member: Member) -> Signed[KeyCertificate]:
-    certificate = KeyCertificate(member.name, call.public_key, member.get_key_change())
-    return call.context.runtime.keys.signer.sign_message(certificate)
 
 
 async def get_time(_call: Call, _: Member) -> int:
@@ -71,20 +62,22 @@ async def list_members(call: Call, _: Member) -> list[Member]:
 
 async def put_members(call: Call, _: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
-    await restore_routes.check_member_changes(call, members)
     await _apply_once(call, partial(call.context.membership.put_members, members, call.request.query.get("previous")))
     return members
 
 
-async def revoke_members(call: Call, _: Member) -> None:
+async def revoke_members(call: Call, caller: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
+    if not (await call.context.ledger.log.refresh()).is_serving:
+        require_members({member.name: member for member in await call.context.ledger.list_members()}, names)
+        # Only a write of the members can ensure that another administrator remains.
+        if caller.name not in names and await hold_change(call, HeldChange(call.public_key, tuple(names))):
+            return
     await _apply_once(call, partial(call.context.membership.revoke_members, names))
-    await restore_routes.dismiss_members(call, names)
 
 
 async def reinstate_members(call: Call, _: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
-    await restore_routes.require_reconciled_pool(call, "reinstate a member")
     await _apply_once(call, partial(call.context.membership.reinstate_members, names))
 
 
@@ -116,11 +109,26 @@ async def _require_weights(call: Call, weights: BlobRef) -> None:
         raise RefusalError(Reason.UNAVAILABLE, message) from None
 
 
+async def _hold_pause(call: Call, settings: PoolSettings) -> bool:
+    """Return True if the pool is recovering, and has taken ``settings`` as a pause."""
+    if settings.last_round is None or (await call.context.ledger.log.refresh()).is_serving:
+        return False
+    current = await call.context.ledger.get_settings()
+    # Without ``pause``, the settings of a paused pool could be a request to cancel a revert or to open a round.
+    is_pause = "pause" in call.request.query or current.last_round is None
+    if not is_pause or replace(settings, last_round=current.last_round, generation=current.generation) != current:
+        return False
+    return await hold_change(call, HeldChange(call.public_key, last_round=settings.last_round))
+
+
 async def put_settings(call: Call, _: Member) -> PoolSettings:
-    settings, head = await call.read_message(PoolSettings), (await call.context.view.refresh()).head
+    settings = await call.read_message(PoolSettings)
     if await call.context.ledger.is_request_completed(request_id := _derive_request_id(call)):
         return settings  # The checks below could refuse it by now.
-    await restore_routes.check_settings_change(call, settings)
+    if await _hold_pause(call, settings):
+        return settings
+    await call.context.ledger.log.require_serving()
+    head = await call.context.ledger.find_final_head(await call.context.view.refresh())
     if settings.revert_to is not None:
         if settings.revert_to > head.number:
             raise RefusalError(Reason.NOT_FOUND, f"revert_to is {settings.revert_to}, but the head is {head.number}")
@@ -130,9 +138,9 @@ async def put_settings(call: Call, _: Member) -> PoolSettings:
         await _require_weights(call, head.weights)  # A restore may have lost them.
     if (settings.config.kind, settings.config.round_number) != (BlobKind.RECORD, 0):
         raise RefusalError(Reason.MALFORMED_REQUEST, "config must be a reference that PUT /v1/admin/config returned")
-    await _validate_config(call, await call.context.records.get_config(settings.config))
+    await _validate_config(call, config := await call.context.records.get_config(settings.config))
     query = call.request.query
-    await call.context.ledger.put_settings(settings, query.get("previous"), "revert" in query, request_id)
+    await call.context.ledger.put_settings(settings, query.get("previous"), "revert" in query, request_id, config)
     return settings
 
 
@@ -177,16 +185,15 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
             raise RefusalError(Reason.CONFLICT, message)
 
 
-UNENROLLED_KEY_HANDLERS = {"/v1/join": join_pool, "/v1/recover-key": recover_key}
+UNENROLLED_KEY_HANDLERS = {"/v1/join": join_pool}
 ROUTES = [
     Route("GET", "/v1/time", ANY_ROLE, get_time),
     Route("GET", "/v1/member", ANY_ROLE, get_member),
-    Route("GET", "/v1/member/certificate", ANY_ROLE, get_certificate),
-    Route("POST", "/v1/member/key", ANY_ROLE, rotate_key),
+    Route("POST", "/v1/member/key", ANY_ROLE, rotate_key, requires_serving=True),
     Route("GET", "/v1/admin/members", STATUS_READER_ROLES, list_members),
-    Route("PUT", "/v1/admin/members", ADMINISTRATOR_ROLE, put_members),
+    Route("PUT", "/v1/admin/members", ADMINISTRATOR_ROLE, put_members, requires_serving=True),
     Route("POST", "/v1/admin/revocations", ADMINISTRATOR_ROLE, revoke_members),
-    Route("POST", "/v1/admin/reinstatements", ADMINISTRATOR_ROLE, reinstate_members),
+    Route("POST", "/v1/admin/reinstatements", ADMINISTRATOR_ROLE, reinstate_members, requires_serving=True),
     Route("GET", "/v1/admin/settings", STATUS_READER_ROLES, get_settings),
     Route("PUT", "/v1/admin/settings", ADMINISTRATOR_ROLE, put_settings),
     Route("PUT", "/v1/admin/config", ADMINISTRATOR_ROLE, put_config),

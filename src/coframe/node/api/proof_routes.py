@@ -55,6 +55,8 @@ async def _get_state_after_round(call: Call) -> RoundState:
     if not 1 <= round_number <= state.ended_round_number:
         message = f"round {round_number} has no report; the newest ended round is {state.ended_round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
+    if round_number >= state.head.round_number:
+        await context.ledger.log.require_final(state.head.number)
     return state
 
 
@@ -122,7 +124,8 @@ async def put_cosignature(call: Call, member: Member) -> None:
     while True:
         stored = await runtime.metadata.get(key)
         previous = decode_message(stored, Signed[Cosignature]).message if stored else cosignature
-        if previous.public_key == cosignature.public_key and previous.round_number > cosignature.round_number:
+        positions = [(item.discontinuity_count or 0, item.round_number) for item in (previous, cosignature)]
+        if previous.public_key == cosignature.public_key and positions[0] > positions[1]:
             return
         if await runtime.metadata.transact({key: stored}, {key: encode_message(signed)}):
             return

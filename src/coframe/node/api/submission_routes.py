@@ -1,5 +1,7 @@
 """Endpoints through which a site takes part in a round."""
 
+import time
+
 from aiohttp import web
 
 from coframe.node.api.bodies import RequestBody
@@ -66,6 +68,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
 
 async def post_abort(call: Call, member: Member) -> Signed[RoundResult]:
     result = await abort_round(call.context.ledger, call.context.records, _get_round_number(call), member.name)
+    await call.context.ledger.log.require_final(result.head_revision)  # The round may have published first.
     return call.context.runtime.keys.signer.sign_message(result)
 
 
@@ -84,14 +87,28 @@ async def get_submission(call: Call, member: Member) -> SubmissionStatus:
         )
 
 
+async def _wait_for_finality(call: Call, revision_number: int, timeout_s: float) -> bool:
+    """Meanwhile the sites download the revision that its log entry names."""
+    view, log = call.context.view, call.context.ledger.log
+    if call.get_count("wait_ms", 0) == 0:
+        return await log.limit_to_final(revision_number) == revision_number
+    await log.changes.wait_until(lambda: log.state.final_revision >= revision_number or not view.has_contact, timeout_s)
+    if log.state.final_revision < revision_number:
+        view.require_contact()
+    return log.state.final_revision >= revision_number
+
+
 async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response:
-    context, round_number = call.context, _get_round_number(call)
+    context, round_number, deadline = call.context, _get_round_number(call), time.monotonic() + call.get_wait_time_s()
     if context.view.state.ended_round_number < round_number and call.get_count("wait_ms", 0) == 0:
         await context.view.refresh()
     await call.wait_until(lambda: context.view.state.ended_round_number >= round_number)
     if context.view.state.ended_round_number < round_number:
         return web.Response(status=204)
-    ended, signer = await context.records.get_ended_round(context.view.state, round_number), context.runtime.keys.signer
+    ended = await context.records.get_ended_round(context.view.state, round_number)
+    if not await _wait_for_finality(call, ended.result.head_revision, deadline - time.monotonic()):
+        return web.Response(status=204)
+    signer = context.runtime.keys.signer
     submission, revision = ended.submissions.get(member.name), ended.report.revision
     return RoundOutcome(
         signer.sign_message(ended.result),
@@ -102,10 +119,10 @@ async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response
 
 ROUTES = [
     Route("GET", "/v1/round", ANY_ROLE, get_round),
-    Route("POST", "/v1/rounds/{round_number}/commitment", SITE_ROLE, post_commitment),
-    Route("PUT", "/v1/rounds/{round_number}/payload", SITE_ROLE, put_payload),
-    Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer),
-    Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission),
+    Route("POST", "/v1/rounds/{round_number}/commitment", SITE_ROLE, post_commitment, requires_serving=True),
+    Route("PUT", "/v1/rounds/{round_number}/payload", SITE_ROLE, put_payload, requires_serving=True),
+    Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer, requires_serving=True),
+    Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission, requires_serving=True),
     Route("GET", "/v1/rounds/{round_number}/outcome", ANY_ROLE, get_outcome),
-    Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort),
+    Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort, requires_serving=True),
 ]

@@ -84,6 +84,11 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield rounds
     yield _build_gauge("rounds_since_revision", "Rounds skipped since the newest revision.", status.skipped_round_count)
     yield _build_gauge("paused", "1 if the administrator has paused the pool.", status.is_paused)
+    yield _build_gauge(
+        "recovering", "1 while the pool is read-only after a start.", status.recovery.state == "recovering"
+    )
+    description = "How many more sites must connect before the pool continues. `coframe pool status` names them."
+    yield _build_gauge("awaited_sites", description, status.recovery.missing_site_count)
     yield _build_gauge("round_interval_seconds", "The configured time between openings.", status.interval_s)
     site_counts = {state: status.site_counts.get(state, 0) for state in get_args(MemberState)}
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)

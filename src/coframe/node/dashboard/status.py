@@ -19,6 +19,7 @@ from coframe.node.health.durability import assess_durability, fetch_failure_limi
 from coframe.node.health.links import fetch_broken_links
 from coframe.node.health.node_health import fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
+from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.damaged_records import describe_damage
@@ -28,8 +29,10 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, Standing
+from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.releases import RELEASE, get_release_order
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
+from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import (
     FINDING_TEXTS,
     SiteError,
@@ -190,8 +193,11 @@ async def read_status(
         notices.append(f"The pool is stalled: {failure}.")
     if (damage := await describe_damage(context.runtime.metadata)) is not None:
         notices.append(f"No new round opens: {damage}.")
-    if (reason := await context.ledger.get_read_only_reason()) is not None:
-        notices.append(f"The pool is read-only: {reason}")
+    log_state = await context.ledger.log.refresh()
+    recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
+    notices += filter(None, [describe_recovery(recovery)])
+    progress_notices += map(_describe_discontinuity, log_state.tail.discontinuities)
+    head = await context.ledger.find_final_head(state)
     if is_report_lost := report is None and state.result is not None:
         notices.append(
             f"The report of round {state.ended_round_number} is lost, and the rounds cannot continue without it: "
@@ -212,7 +218,7 @@ async def read_status(
         local_bytes = get_local_bytes(config, blobs.options)
         spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, local_bytes)
     broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
-    may_lack_records = config is None or is_report_lost or reason is not None
+    may_lack_records = config is None or is_report_lost or not log_state.is_serving
     live_round = None
     if state.record is not None:
         contributions = ended_contributions if state.phase == "ended" else live_contributions
@@ -225,8 +231,8 @@ async def read_status(
     )
     return PoolStatus(
         pool=context.runtime.identity.pool_id,
-        head_revision=state.head.number,
-        head_hash=hash_message(state.head),
+        head_revision=head.number,
+        head_hash=hash_message(head),
         round=live_round,
         last_ended_round=summary,
         interval_s=config.rounds.interval_ms / 1000 if config else 0.0,
@@ -241,6 +247,15 @@ async def read_status(
         format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors),
+        recovery=recovery,
+    )
+
+
+def _describe_discontinuity(signed: Signed[Discontinuity]) -> str:
+    kept = signed.message
+    return (
+        f"The root key signed a discontinuity at {format_time(kept.time_ms / 1000)}: whatever only the absent sites "
+        f"had stored after round {kept.round_number} and revision {kept.revision} was abandoned."
     )
 
 

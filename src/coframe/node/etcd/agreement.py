@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from coframe.node.etcd.extraction import REPLAY_TIMEOUT_S
 from coframe.node.etcd.guard import Statuses
@@ -16,15 +16,9 @@ from coframe.node.etcd.supervisor_calls import (
     call_supervisor,
 )
 from coframe.node.etcd.supervisor_state import SupervisorState
-from coframe.node.state.rollback_check import check_rollback, find_newest_report_round
-from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError
 
 MINORITY_TIMEOUT_S = 10.0  # In addition to the time that the majority has taken.
-RECOVERY_REMEDY = (
-    "Start every node with its current disk. If the others have a current log, delete data/etcd on this node. "
-    "If the report is from before a restore, delete data/ on the node that holds it. Otherwise restore a "
-    "backup with `coframe pool restore`"
-)
 
 
 async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: StoredLog) -> dict[int, EvidenceReply]:
@@ -33,7 +27,7 @@ async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: St
 
     async def fetch_reply(index: int) -> EvidenceReply | None:
         if index == own_index:
-            return EvidenceReply(await asyncio.to_thread(find_newest_report_round, state.directory), None)
+            return EvidenceReply(None)
         node = state.node_set.nodes[index]
         return await call_supervisor(node, state.ssl_context, EVIDENCE_METHOD, EvidenceReply, request, REPLAY_TIMEOUT_S)
 
@@ -68,11 +62,3 @@ def check_agreement(own: LogSummary, others: Sequence[LogSummary]) -> None:
             "the nodes' logs end with the same entry but have different records, and none has a majority; "
             "delete data/etcd on the node whose disk is damaged, or restore a backup"
         )
-
-
-def check_evidence(records: Mapping[str, bytes], replies: Mapping[int, EvidenceReply], majority: int) -> None:
-    """A majority of the nodes stores each report."""
-    for index, reply in replies.items():
-        check_rollback(records, index, reply.report_round, RECOVERY_REMEDY)
-    if len(replies) < majority:
-        raise UnavailableError(f"only nodes {sorted(replies)} named their newest report, expected {majority} nodes")

@@ -13,7 +13,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
+from coframe.node.etcd.agreement import check_agreement, fetch_evidence
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
@@ -28,7 +28,6 @@ from coframe.node.etcd.guard import (
     find_reason_to_stop,
     has_override,
     list_founding_members,
-    list_missing_logs,
     select_founders,
 )
 from coframe.node.etcd.log_padding import pad_log
@@ -52,11 +51,9 @@ from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, Superviso
 from coframe.node.etcd.versions import check_cluster_version
 from coframe.node.etcd.write_ahead_log import read_log, write_empty_log
 from coframe.node.ownership import claim_recreated_volume
+from coframe.node.recovery.start import build_recovery_records
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
-from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
-from coframe.node.state.start_check import build_start_check_records
-from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.checksums import ChecksumStore
@@ -73,9 +70,6 @@ MAX_SHORT_FOUNDING_COUNT = 2  # The first finds a slow minority, and the second 
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
 ANNOUNCEMENT_TIMEOUT_S = 1.0
-REJOIN_REMEDY = (
-    "Restore a backup with `coframe pool restore`. If this node's data is from before a restore, delete its data/"
-)
 
 log = structlog.get_logger()
 
@@ -129,7 +123,7 @@ class EtcdMember:
             except EtcdVersionError:
                 raise
             except (CoframeError, OSError) as error:
-                is_data_error = isinstance(error, IntegrityError | RollbackError)
+                is_data_error = isinstance(error, IntegrityError)
                 (log.error if is_data_error else log.warning)("etcd_stopped", error=str(error) or repr(error))
                 self._has_failed = not isinstance(error, UnavailableError | TimeoutError)
             finally:
@@ -152,7 +146,7 @@ class EtcdMember:
                 summary = (await read_checked_content(self._logs, best_log)).summary
             except (CoframeError, OSError) as error:
                 log.error("etcd_log_unreadable", error=str(error) or repr(error))
-        return EvidenceReply(await asyncio.to_thread(find_newest_report_round, self._directory), summary)
+        return EvidenceReply(summary)
 
     async def _find_surviving_voters(self, best_log: StoredLog | None) -> VoterView | UnsetType:
         """A failed founding keeps the log. Until a founding has completed on this node, none has served a write."""
@@ -262,8 +256,6 @@ class EtcdMember:
                 raise
 
     async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
-        node_set = self._state.node_set
-        has_missing_logs = bool(list_missing_logs(node_set, statuses)) and has_override(node_set, statuses)
         evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
         content = None
         try:
@@ -279,13 +271,11 @@ class EtcdMember:
             raise
         finally:
             evidence.cancel()
-        check_evidence(content.records, replies, self._state.node_set.smaller_count // 2 + 1)
+        if len(replies) < (majority := self._state.node_set.smaller_count // 2 + 1):
+            raise UnavailableError(f"only nodes {sorted(replies)} compared their logs, expected {majority} nodes")
         records = build_successor_records(self._state, content.records)
-        if has_missing_logs:
-            log.warning("reconciliation_required", advice="run `coframe pool reconcile`")
-            return require_reconciliation(records, self._directory.load_pool_record())
         is_growth = self._state.has_served and best_log.path == self._directory.database_path
-        return records if is_growth else records | build_start_check_records(records)
+        return records if is_growth else records | build_recovery_records(records)
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
         if self._best_log is None:
@@ -360,8 +350,6 @@ class EtcdMember:
             await resources.enter_async_context(aclosing(gateway))
             await check_cluster_version(state, statuses)
             await self._verify_source(peer_index, gateway)
-            report_round = await asyncio.to_thread(find_newest_report_round, self._directory)
-            await stop_pool_on_rollback(store, self._settings.node_index, report_round, REJOIN_REMEDY)
             if not state.adopt_node_set(await fetch_node_set(store)):
                 plan_changes(await fetch_voter_urls(gateway), statuses)  # A node that cannot join takes no lock.
                 await pad_log(gateway)

@@ -1,7 +1,7 @@
 """A node's replica of the metadata: SQLite while it is the pool's only node, and otherwise an etcd member."""
 
 import asyncio
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from functools import partial
 from typing import Literal
 
@@ -9,6 +9,7 @@ import msgspec
 import structlog
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.timing import TICK_S
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import LogStore
 from coframe.node.etcd.member import EtcdMember, build_successor_records, read_checked_content
@@ -25,11 +26,10 @@ from coframe.node.etcd.supervisor_calls import (
 )
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.ownership import claim_recreated_volume
+from coframe.node.recovery.start import begin_recovery
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
-from coframe.node.state.rollback_check import check_rollback, find_newest_report_round, follow_revocations
-from coframe.node.state.start_check import begin_start_check
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata import MetadataStore
@@ -142,8 +142,6 @@ class MetadataReplica:
             records = (await read_checked_content(logs, best_log)).records
         except IntegrityError as error:
             raise IntegrityError(f"{error}. {RESTORE_REMEDY}") from error
-        report_round = await asyncio.to_thread(find_newest_report_round, self._directory)
-        check_rollback(records, state.settings.node_index, report_round, RESTORE_REMEDY)
         if best_log.path != self._directory.database_path:
             records = build_successor_records(state, records)
             if state.node_set.generation == 0 and best_log.path != self._directory.initial_records_path:
@@ -180,12 +178,23 @@ class MetadataReplica:
                 raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")
             log.warning("waiting_for_other_nodes", cause=problem)
             await asyncio.sleep(MISSING_DATABASE_POLL_INTERVAL_S)
-        if not state.has_served:
-            async with open_metadata(self._directory) as store:
-                with suppress(UnavailableError):  # On a full disk the node still serves, but opens and ends no round.
-                    await begin_start_check(store)
+        is_recovering = state.has_served or await self._try_recovery()
         state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
-        await self._serve_store(None)
+        await run_until_first(self._serve_store(None), *([] if is_recovering else [self._retry_recovery()]))
+
+    async def _try_recovery(self) -> bool:
+        async with open_metadata(self._directory) as store:
+            try:
+                await begin_recovery(store)
+            except UnavailableError:
+                return False
+        return True
+
+    async def _retry_recovery(self) -> None:
+        """On a full disk the node serves reads and frees space. The workers' writes fail for as long as this one."""
+        while not await self._try_recovery():
+            await asyncio.sleep(TICK_S)
+        await asyncio.Event().wait()
 
     async def _run_etcd(self, gateway: EtcdGateway) -> None:
         caught_up = asyncio.Event()
@@ -221,7 +230,6 @@ class MetadataReplica:
             await run_until_first(
                 self._follow_node_set(store),
                 Resizer(self._state, store, gateway).run(),
-                follow_revocations(store),
                 *([self._monitor_database(store.backend)] if isinstance(store.backend, SqliteStore) else []),
             )
 

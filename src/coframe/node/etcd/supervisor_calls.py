@@ -42,7 +42,6 @@ class LogSummary(msgspec.Struct, frozen=True):
 
 
 class EvidenceReply(msgspec.Struct, frozen=True):
-    report_round: int  # The newest round of which the node holds a report.
     summary: LogSummary | None  # None unless the node has an intact log of the requested epoch and position.
 
 

@@ -12,7 +12,7 @@ import structlog
 from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
@@ -127,13 +127,7 @@ class Controller:
         if written is not None:
             self._view.adopt_state(written)
             return
-        state = self._view.state
         await self._view.refresh()
-        # Each further attempt would repeat the reduction, and fail in the same way.
-        while self._view.state is state and await self._ledger.is_awaiting_sites():
-            self._release_publication()
-            self._due_since.clear()
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _should_attempt(self, action: str, is_due: bool, extra_delay_s: float = 0) -> bool:
         if not is_due or (rank := self._peers.get_rank()) is None:

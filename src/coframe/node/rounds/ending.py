@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
 from coframe.formats import get_round_format
-from coframe.node.state.ledger import Ledger, RoundState, Slot, list_submissions
+from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState, Slot, list_submissions
 from coframe.node.state.records import Records
 from coframe.protocol.encoding import Message
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import RoundMetrics, RoundReview
 from coframe.protocol.rounds import Refusal, RefusedAttempt, Revision, RoundReport, RoundResult, Submission, Verdict
 from coframe.storage.clock import get_unix_time_ms
@@ -66,7 +66,8 @@ async def commit_report(
     # The revision's blobs and the report are durable before the transaction that names them.
     report_blob = await records.store_message(report, record.round_number)
     reach_crash_point(CrashPoint.AFTER_REPORT_STORED)
-    ended = await ledger.end_round(state, rules.build_result(report, report_blob, revision or state.head), revision)
+    result = rules.build_result(report, report_blob, revision or state.head)
+    ended = await ledger.end_round(state, result, revision, RoundCarryover.from_report(report))
     if ended is not None:
         reach_crash_point(CrashPoint.AFTER_ROUND_ENDED)
     return ended
@@ -84,8 +85,8 @@ async def abort_round(ledger: Ledger, records: Records, round_number: int, admin
             raise RefusalError(Reason.WRONG_ROUND, message)
         if state.abort is UNSET:
             await ledger.close_round(state, refusal)
-        elif not await end_aborted_round(ledger, records, state, state.abort) and await ledger.is_awaiting_sites():
-            raise UnavailableError(f"round {round_number} is aborted, and ends once the sites have reported")
+        else:
+            await end_aborted_round(ledger, records, state, state.abort)
     return await ledger.get_result(round_number)
 
 

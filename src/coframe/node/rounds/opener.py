@@ -63,7 +63,9 @@ class Opener:
         self._blocking_cause: str | None = None
 
     async def run(self) -> None:
-        await run_until_first(self._follow_settings(), self._follow_members(), self._follow_capacity())
+        await run_until_first(
+            self._follow_settings(), self._follow_members(), self._follow_capacity(), self._follow_finality()
+        )
 
     async def _follow_settings(self) -> None:
         async for _, values in self._ledger.watch_settings():
@@ -74,6 +76,13 @@ class Opener:
         async for _, members in self._ledger.watch_members():
             self._site_names -= {member.name for member in members}
             self._site_names |= {member.name for member in members if _is_enrolled_site(member)}
+            self._notify()
+
+    async def _follow_finality(self) -> None:
+        log = self._ledger.log
+        while True:
+            await log.changes.wait_until(lambda: log.state.pending is not None)
+            await log.changes.wait_until(lambda: log.state.pending is None)
             self._notify()
 
     async def _follow_capacity(self) -> None:
@@ -105,6 +114,8 @@ class Opener:
             return False
         if (delay_s := await self.get_opening_delay()) is None:
             return self._report_blocking_cause(f"the administrator allows no round after {settings.last_round}")
+        if self._ledger.log.state.final_revision < self._view.state.head.number:
+            return False  # The record would name a revision that a recovery could still abandon.
         config = await self._records.get_config(settings.config)
         if not (round_format := get_round_format(config.version)).is_trainable:
             return self._report_blocking_cause(round_format.describe_required_upgrade(), is_error=True)
@@ -127,9 +138,6 @@ class Opener:
         """Return the new state, or None if this attempt did not open the round."""
         settings, round_number = self._settings, state.round_number + 1
         if settings is None:
-            return None
-        if (reason := await self._ledger.get_read_only_reason()) is not None:
-            self._report_blocking_cause(f"the pool is read-only: {reason}")
             return None
         if (damage := await describe_damage(self._runtime.metadata)) is not None:
             self._report_blocking_cause(damage, is_error=True)

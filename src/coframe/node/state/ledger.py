@@ -5,24 +5,40 @@ attempt of the same write committed after it timed out. No compared value ever r
 rounds and slots only advance, and settings and members have a generation.
 """
 
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Literal, TypeVar
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, field
 from msgspec.structs import replace
 
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE, compute_round_block_size
+from coframe.node.recovery.log_state import WITNESSES_KEY
+from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    Message,
+    RoundVersion,
+    decode_message,
+    encode_message,
+    hash_bytes,
+    hash_message,
+)
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
-from coframe.protocol.members import Member
+from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.members import Member, Standing
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import (
     Commitment,
     Refusal,
     RefusedAttempt,
     Revision,
     RoundRecord,
+    RoundReport,
     RoundResult,
     Submission,
     Verdict,
@@ -32,23 +48,31 @@ from coframe.storage.metadata import MetadataStore, ValuePrefix
 
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
-READ_ONLY_KEY = "read_only"  # While it exists no round opens. Its value is the reason, in UTF-8.
-RESTORE_KEY = "restore/state"  # While this key or the next exists, no round opens or ends.
-RESTORE_IDS_KEY = "restore_ids"  # Of the finished reconciliations that precede this state, separated by spaces.
-START_CHECK_KEY = "start_check/id"
 REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
 MEMBERSHIP_VERSION_KEY = "membership_version"  # Changes with each member write that an opening must not miss.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
-REINSTATEMENT_PREFIX = "member_reinstatements/"  # The generation of the newest write that lifted a revocation.
 KEY_WITHDRAWAL_PREFIX = "key_withdrawals/"  # The newest round in which an administrator withdrew a site's key.
 SLOT_PREFIX = "slots/"
 ATTEMPT_PREFIX = "attempts/"  # By the round whose report will list them.
 ROUND_TIME_PREFIX = "elapsed/"  # A recent round time in decimal milliseconds.
 REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
-MEMBERS_PER_TRANSACTION = 500  # Up to five operations each.
+CONFIG_PREFIX = "configs/"  # By digest, each configuration that the settings have named. A recovery needs its content.
+CARRYOVER_KEY = "carryover"
+# The records that the pool log carries. Every write to one of them goes through ``PoolLog.transact``, except a round's
+# close. A recovery derives the revisions and results from the logged round states.
+LOGGED_PREFIXES = (
+    STATE_KEY,
+    SETTINGS_KEY,
+    REVERT_ROUND_KEY,
+    MEMBER_PREFIX,
+    CONFIG_PREFIX,
+    CARRYOVER_KEY,
+    WITNESSES_KEY,
+)
+MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
@@ -88,6 +112,21 @@ class RoundState(Message, frozen=True):
     def position(self) -> tuple[int, int, bool]:
         """Increases with every transition."""
         return self.round_number, PHASES.index(self.phase), self.abort is not UNSET
+
+
+class RoundCarryover(Message, frozen=True):
+    """What the next round takes from the newest report. It outlives the loss of that report."""
+
+    round_number: Count = 0
+    standings: dict[str, Standing] = field(default_factory=dict)
+    history: GateHistory = GateHistory()
+    best_revision: Count = 0
+    format_version: RoundVersion | None = None
+
+    @classmethod
+    def from_report(cls, report: RoundReport) -> "RoundCarryover":
+        history = replace(report.get_next_history(), shares=UNSET)  # They are large, and name blobs of lost rounds.
+        return cls(report.record.round_number, report.standings, history, report.best_revision, report.version)
 
 
 class Slot(Message, frozen=True):
@@ -156,13 +195,15 @@ def _withdraws_site_key(previous: Member | None, member: Member) -> bool:
     return not member.is_active_site or member.public_key != previous.public_key
 
 
-def _advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSettings:
+def advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSettings:
     return replace(settings, generation=1 if current.generation is UNSET else current.generation + 1)
 
 
 class Ledger:
-    def __init__(self, metadata: MetadataStore) -> None:
+    def __init__(self, metadata: MetadataStore, keys: NodeKeys | None = None) -> None:
+        """Logged writes need ``keys``."""
         self._metadata = metadata
+        self.log = PoolLog(metadata, keys, LOGGED_PREFIXES)
 
     async def _get_message(self, key: str, message_type: type[MessageT]) -> MessageT | None:
         value = await self._metadata.get(key)
@@ -185,17 +226,8 @@ class Ledger:
         async for is_snapshot, values in self._metadata.watch(prefix):
             yield is_snapshot, [decode_message(value, message_type) for value in values.values() if value is not None]
 
-    async def _swap_message(
-        self, expected: Mapping[str, Message | None], puts: Mapping[str, Message], delete_prefixes: Iterable[str] = ()
-    ) -> bool:
-        return await self._metadata.transact(
-            {key: None if value is None else encode_message(value) for key, value in expected.items()},
-            {key: encode_message(value) for key, value in puts.items()},
-            delete_prefixes=tuple(delete_prefixes),
-        )
-
     async def initialize(self, genesis: Revision, administrator: Member, last_round: int | None) -> None:
-        """Write the first records, unless they exist."""
+        """Write the first records and the first log entry, unless they exist."""
         puts = {
             STATE_KEY: encode_message(RoundState("ended", genesis)),
             SETTINGS_KEY: encode_message(PoolSettings(genesis.config, last_round)),
@@ -204,6 +236,7 @@ class Ledger:
             f"{MEMBER_KEY_PREFIX}{administrator.public_key}": administrator.name.encode(),
         }
         await self._metadata.transact({STATE_KEY: None}, puts)
+        await self.log.create_log((await self.get_state()).head.number)
 
     # Rounds.
 
@@ -213,14 +246,6 @@ class Ledger:
     def watch_state(self) -> AsyncIterator[tuple[bool, list[RoundState]]]:
         return self._watch_messages(STATE_KEY, RoundState)
 
-    async def get_read_only_reason(self) -> str | None:
-        value = await self._metadata.get(READ_ONLY_KEY)
-        return None if value is None else value.decode()
-
-    async def is_awaiting_sites(self) -> bool:
-        """Return whether the sites have yet to show that the round state is current."""
-        return any([await self._metadata.get(key) for key in (START_CHECK_KEY, RESTORE_KEY)])
-
     async def open_round(
         self, previous: RoundState, opened: RoundState, settings: PoolSettings, membership_version: bytes | None
     ) -> bool:
@@ -229,32 +254,51 @@ class Ledger:
             STATE_KEY: encode_message(previous),
             SETTINGS_KEY: encode_message(settings),
             MEMBERSHIP_VERSION_KEY: membership_version,
-            READ_ONLY_KEY: None,
-            START_CHECK_KEY: None,
         }
-        return await self._metadata.transact(expected, {STATE_KEY: encode_message(opened)})
+        return await self.log.transact(
+            expected, {STATE_KEY: encode_message(opened)}, event="round_opened", block_size=ROUND_BLOCK_SIZE
+        )
 
     async def close_round(self, state: RoundState, abort: Refusal | UnsetType = UNSET) -> RoundState | None:
         """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
         closed = replace(state, phase="closed", abort=abort)
-        return closed if await self._swap_message({STATE_KEY: state}, {STATE_KEY: closed}) else None
+        expected, puts = {STATE_KEY: encode_message(state)}, {STATE_KEY: encode_message(closed)}
+        return closed if await self._metadata.transact(expected, puts) else None
 
-    async def end_round(self, state: RoundState, result: RoundResult, revision: Revision | None) -> RoundState | None:
+    async def end_round(
+        self, state: RoundState, result: RoundResult, revision: Revision | None, carryover: RoundCarryover
+    ) -> RoundState | None:
         """Create the revision, if there is one, record the result and delete the slots, all atomically."""
         ended = replace(state, phase="ended", head=revision or state.head, result=result)
-        expected: dict[str, Message | None] = {STATE_KEY: state, START_CHECK_KEY: None, RESTORE_KEY: None}
+        expected: dict[str, Message | None] = {STATE_KEY: state}
         puts: dict[str, Message] = {
             STATE_KEY: ended,
+            CARRYOVER_KEY: carryover,
             format_numbered_key(RESULT_PREFIX, result.round_number): result,
         }
         if revision is not None:
             revision_key = format_numbered_key(REVISION_PREFIX, revision.number)
             expected[revision_key], puts[revision_key] = None, revision
             if state.is_revert and await self.is_revert_started(state, settings := await self.get_settings()):
-                completed = _advance_settings(settings, replace(settings, revert_to=None))
+                completed = advance_settings(settings, replace(settings, revert_to=None))
                 expected[SETTINGS_KEY], puts[SETTINGS_KEY] = settings, completed
         prefixes = [SLOT_PREFIX, ROUND_TIME_PREFIX, format_numbered_key(ATTEMPT_PREFIX, result.round_number)]
-        return ended if await self._swap_message(expected, puts, prefixes) else None
+        # Sites know both numbers, and the larger one approximates the roster's size.
+        quorum = state.record.quorum if state.record else 0
+        site_count = max(2 * quorum, result.summary.submission_count if result.summary else 0)
+        is_committed = await self.log.transact(
+            {key: None if value is None else encode_message(value) for key, value in expected.items()},
+            {key: encode_message(value) for key, value in puts.items()},
+            prefixes,
+            event="round_ended",
+            block_size=compute_round_block_size(site_count),
+            revision=revision,
+        )
+        return ended if is_committed else None
+
+    async def get_carryover(self) -> RoundCarryover | None:
+        """Return None until a round has ended in a pool with a log."""
+        return await self._get_message(CARRYOVER_KEY, RoundCarryover)
 
     async def is_revert_started(self, state: RoundState, settings: PoolSettings) -> bool:
         """Return whether the round in progress serves the pending revert, and not an earlier one to the same target."""
@@ -335,6 +379,11 @@ class Ledger:
     async def get_revision(self, number: int) -> Revision:
         return await self._require_message(format_numbered_key(REVISION_PREFIX, number), Revision)
 
+    async def find_final_head(self, state: RoundState) -> Revision:
+        """Return the newest revision up to the head of ``state`` that the nodes may sign."""
+        number = await self.log.limit_to_final(state.head.number)
+        return state.head if number == state.head.number else await self.get_revision(number)
+
     async def get_result(self, round_number: int) -> RoundResult:
         return await self._require_message(format_numbered_key(RESULT_PREFIX, round_number), RoundResult)
 
@@ -350,13 +399,19 @@ class Ledger:
         return request_id is not None and await self._metadata.get(COMPLETED_REQUEST_PREFIX + request_id) is not None
 
     async def put_settings(
-        self, settings: PoolSettings, previous_hash: str | None, is_revert: bool = False, request_id: str | None = None
+        self,
+        settings: PoolSettings,
+        previous_hash: str | None,
+        is_revert: bool = False,
+        request_id: str | None = None,
+        config: PoolConfig | None = None,
     ) -> None:
         """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
 
         Equal settings are written too. The new generation cancels any earlier write that has yet to commit.
         ``is_revert`` makes an unchanged ``revert_to`` a new request, which no round that has opened completes.
         ``request_id`` is stored in the same transaction, so a later copy of the request succeeds without a write.
+        ``config`` is the content of ``settings.config``.
         """
         while True:
             current = await self.get_settings()
@@ -368,14 +423,16 @@ class Ledger:
                 message = f"the settings have hash {current_hash}, but the request expects {previous_hash!a}"
                 raise RefusalError(Reason.CONFLICT, message)
             expected: dict[str, bytes | None] = {SETTINGS_KEY: encode_message(current)}
-            puts = {SETTINGS_KEY: encode_message(_advance_settings(current, settings))}
+            puts = {SETTINGS_KEY: encode_message(advance_settings(current, settings))}
+            if config is not None and settings.config != current.config:
+                puts[CONFIG_PREFIX + settings.config.digest] = encode_message(config)
             if request_id is not None:
                 puts[COMPLETED_REQUEST_PREFIX + request_id] = b"1"
             if settings.revert_to is not None and (is_revert or settings.revert_to != current.revert_to):
                 state = await self.get_state()
                 expected |= _build_state_conditions(state)
                 puts[REVERT_ROUND_KEY] = b"%d" % state.round_number
-            if await self._metadata.transact(expected, puts):
+            if await self.log.transact(expected, puts, event="settings_changed", block_size=ROUND_BLOCK_SIZE):
                 return
 
     async def get_member(self, name: str) -> Member | None:
@@ -390,13 +447,6 @@ class Ledger:
 
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
-
-    async def get_reinstatement_generations(self) -> dict[str, int]:
-        values = await self._metadata.get_prefix(REINSTATEMENT_PREFIX)
-        return {key.removeprefix(REINSTATEMENT_PREFIX): int(value) for key, value in values.items()}
-
-    async def get_restore_ids(self) -> set[str]:
-        return set((await self._metadata.get(RESTORE_IDS_KEY) or b"").decode().split())
 
     async def find_member(self, public_key: str) -> Member | None:
         """Return the member that holds or once held ``public_key``."""
@@ -424,8 +474,6 @@ class Ledger:
             expected[key], puts[key] = generations.get(key), b"%d" % (int(generations.get(key, 0)) + 1)
             expected[MEMBER_PREFIX + member.name] = None if previous is None else encode_message(previous)
             puts[MEMBER_PREFIX + member.name] = encode_message(member)
-            if previous is not None and previous.is_revoked and not member.is_revoked:
-                puts[REINSTATEMENT_PREFIX + member.name] = puts[key]
             if member.public_key is not None and (previous is None or previous.public_key != member.public_key):
                 index_key = MEMBER_KEY_PREFIX + member.public_key
                 expected[index_key], puts[index_key] = None, member.name.encode()
@@ -438,7 +486,7 @@ class Ledger:
                 state = await self.get_state()
                 expected |= _build_state_conditions(state)
                 puts |= {KEY_WITHDRAWAL_PREFIX + name: b"%d" % state.round_number for name in withdrawn_names}
-        return await self._metadata.transact(expected, puts)
+        return await self.log.transact(expected, puts, event="members_changed")
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:
         public_keys = list(public_keys)

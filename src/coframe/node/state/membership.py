@@ -2,27 +2,21 @@
 
 from collections.abc import Callable, Sequence
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
-from coframe.protocol.checkpoints import Checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import (
-    KeyCertificate,
-    KeyChange,
     Member,
     Role,
-    Roster,
     find_name_defect,
     has_enrollment,
     hash_replaced_members,
 )
-from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata.write_conditions import WriteCondition
 
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
@@ -99,11 +93,6 @@ class Membership:
                 return member
             if member is None or member.is_revoked or member.public_key != caller.public_key:
                 raise RefusalError(Reason.UNAUTHENTICATED, f"the key of {caller.name!r} was revoked or replaced")
-            if (reason := await self._ledger.get_read_only_reason()) is not None and member.role == Role.SITE:
-                # The backup may hold a stolen key, whose rotation would outrank its owner's ``KeyCertificate``.
-                raise RefusalError(
-                    Reason.CONFLICT, f"a site cannot rotate its key while the pool is read-only: {reason}"
-                )
             round_number = (await self._ledger.get_state()).round_number
             if (write_count := await self._ledger.get_member_generation(member.name)) >= MAX_WRITE_COUNT + round_number:
                 raise RefusalError(
@@ -111,26 +100,7 @@ class Membership:
                     f"the record of {member.name!r} has changed {write_count} times; the limit for a key rotation is "
                     f"{MAX_WRITE_COUNT} and one more in each round",
                 )
-            key_change = _build_key_change(member, round_number)
-            await self._swap_member(
-                member, replace(member, public_key=public_key, key_change=key_change), is_rotation=True
-            )
-
-    async def recover_key(self, certificate: KeyCertificate) -> Member:
-        """Bind the certified key to its member, if a restore has undone that. A revoked member stays revoked."""
-        self._lookup_budget.consume_token("requests with key certificates")
-        while True:
-            member = await self._ledger.get_member(certificate.name)
-            if member is None:
-                raise RefusalError(Reason.UNAUTHENTICATED, f"{certificate.name!r} is not enrolled in this pool")
-            age_ms = member.get_key_change().time_ms - certificate.key_change.time_ms
-            if age_ms >= 0 and member.public_key == certificate.public_key:
-                return member
-            if age_ms > 0 or (age_ms == 0 and member.public_key is not None):
-                message = f"key {certificate.public_key} of {member.name!r} was revoked or replaced"
-                raise RefusalError(Reason.UNAUTHENTICATED, message)
-            recovered = replace(member, public_key=certificate.public_key, key_change=certificate.key_change)
-            await self._swap_member(member, recovered, is_rotation=True)
+            await self._swap_member(member, replace(member, public_key=public_key), is_rotation=True)
 
     async def _swap_member(self, member: Member, updated: Member, is_rotation: bool = False) -> None:
         is_swapped = await self._ledger.swap_members([(member, updated)], is_rotation)
@@ -149,20 +119,6 @@ class Membership:
         if (name_count := len({member.name for member in members})) != len(members):
             message = f"the list has {len(members)} members but only {name_count} distinct names"
             raise RefusalError(Reason.MALFORMED_REQUEST, message)
-        round_number = (await self._ledger.get_state()).round_number
-
-        def record_key_change(previous: Member | None, member: Member) -> Member:
-            if previous is None:
-                if (defect := find_name_defect(member.name)) is not None:
-                    raise RefusalError(Reason.MALFORMED_REQUEST, defect)
-                return member
-            if (previous.public_key, previous.invitation_hash, previous.role) == (
-                member.public_key,
-                member.invitation_hash,
-                member.role,
-            ):
-                return replace(member, key_change=previous.key_change)
-            return replace(member, key_change=_build_key_change(previous, round_number))
 
         def list_updates(current: dict[str, Member]) -> list[Member]:
             pending = members
@@ -175,17 +131,20 @@ class Membership:
                         "invalid; `coframe pool enroll --reissue` writes new ones"
                     )
                     raise RefusalError(Reason.CONFLICT, message)
-            return [record_key_change(current.get(item.name), item) for item in pending]
+            for item in pending:
+                if item.name not in current and (defect := find_name_defect(item.name)) is not None:
+                    raise RefusalError(Reason.MALFORMED_REQUEST, defect)
+            return list(pending)
 
         await self._update_members(list_updates)
 
     async def revoke_members(self, names: Sequence[str]) -> None:
         """Revoke whichever key each member holds when the write commits."""
         current = {member.name: member for member in await self._ledger.list_members()}
-        members = _require_members(current, names)
+        members = require_members(current, names)
         if administrators := [member.name for member in members if member.role == Role.ADMINISTRATOR]:
             await self._update_members(
-                lambda current: [replace(item, is_revoked=True) for item in _require_members(current, administrators)]
+                lambda current: [replace(item, is_revoked=True) for item in require_members(current, administrators)]
             )
 
         async def revoke_member(member: Member | None) -> None:
@@ -212,44 +171,9 @@ class Membership:
         await self._update_members(
             lambda current: [
                 replace(member, is_revoked=False, reinstated_round=ended_round_number)
-                for member in _require_members(current, names)
+                for member in require_members(current, names)
             ]
         )
-
-    async def adopt_members(self, checkpoint: Checkpoint, is_restored: bool, is_ancestor: bool) -> None:
-        """Merge a checkpoint's members. In a restored pool, only the administrator changes the readers.
-
-        ``is_ancestor`` says that the stored records descend from the checkpoint, so their reinstatements may be later.
-        """
-        members = checkpoint.members
-        if is_ancestor and (known_generations := checkpoint.reinstatement_generations) is not UNSET:
-            generations = await self._ledger.get_reinstatement_generations()
-            lifted_names = {name for name, value in generations.items() if value > known_generations.get(name, 0)}
-            members = tuple(replace(item, is_revoked=False) if item.name in lifted_names else item for item in members)
-
-        def list_updates(current: dict[str, Member]) -> list[Member]:
-            readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
-            known = [_omit_lifted_revocation(current, item) for item in members] if is_ancestor else members
-            merged = merge_members(current, known)
-            if not is_restored:
-                return list(merged.values())
-            return [revoke_reader(member) for name, member in merged.items() if name not in readers]
-
-        await self._update_members(list_updates)
-
-    async def adopt_roster(self, roster: Roster, round_number: int) -> None:
-        """Enroll the keys on the roster of a round that a restore lost, except where the member's key is newer."""
-
-        def list_updates(current: dict[str, Member]) -> list[Member]:
-            members = (current.get(name, Member(name)) for name in roster.public_keys)
-            # A roster is listed just before its round opens, so a key of the previous round may be newer.
-            return [
-                replace(member, public_key=roster.public_keys[member.name])
-                for member in members
-                if member.get_key_change() == KeyChange() or member.get_key_change().round_number < round_number - 1
-            ]
-
-        await self._update_members(list_updates)
 
     async def _update_members(self, list_updates: Callable[[dict[str, Member]], Sequence[Member]]) -> None:
         """Write what ``list_updates`` derives from the current records. All updates are checked before any write."""
@@ -302,16 +226,6 @@ def build_caller_condition(caller: Member, admits_revoked: bool = False) -> Writ
     return WriteCondition(MEMBER_PREFIX + caller.name, encode_message(caller), check_record)
 
 
-def _omit_lifted_revocation(current: dict[str, Member], member: Member) -> Member:
-    """``reinstated_round`` never decreases, so a checkpoint with a lower one predates the newest reinstatement.
-
-    Release 0.3.0 stores no reinstatement generations, so nothing else orders its checkpoints and reinstatements.
-    """
-    known = current.get(member.name, member)
-    is_earlier = member.reinstated_round < known.reinstated_round and member.key_change == known.key_change
-    return replace(member, is_revoked=False) if is_earlier else member
-
-
 def _require_key(member: Member | None, public_key: str | None, admits_revoked: bool) -> Member:
     if member is None:
         raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} is not enrolled in this pool")
@@ -331,12 +245,8 @@ def _include_administrator(
     return changes
 
 
-def _require_members(members: dict[str, Member], names: Sequence[str]) -> list[Member]:
+def require_members(members: dict[str, Member], names: Sequence[str]) -> list[Member]:
     for name in names:
         if name not in members:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name!r}")
     return [members[name] for name in names]
-
-
-def _build_key_change(member: Member, round_number: int) -> KeyChange:
-    return KeyChange(max(get_unix_time_ms(), member.get_key_change().time_ms + 1), round_number)

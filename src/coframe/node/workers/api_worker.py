@@ -15,10 +15,12 @@ from coframe.node.api.bodies import READ_BUFFER_SIZE
 from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.listener import accept_in_batches
+from coframe.node.api.log_routes import follow_log
 from coframe.node.api.routing import Router
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.routes import Dashboard
+from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
@@ -38,13 +40,13 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         runtime.blobs.serve_peers(),
         ControlClient(runtime) as control,
     ):
-        settings, ledger, guard = runtime.settings, Ledger(runtime.metadata), ConnectionGuard()
+        settings, ledger, guard = runtime.settings, Ledger(runtime.metadata, runtime.keys), ConnectionGuard()
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
+        await ledger.log.load()
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, worker_index)
         router = Router(control, settings, admission.scheduler)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
-        await context.start_check.load_records()
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
@@ -77,7 +79,8 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
-                context.start_check.run(),
+                follow_log(context),
+                raise_after_rewrite(ledger, view),
                 transfers.run(view, admission.count_payloads),
                 router.run(),
                 guard.run(),

@@ -19,6 +19,9 @@ from coframe.node.health.links import LINKS_PATH, probe_links
 from coframe.node.health.node_health import HEALTH_PATH, measure_health
 from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
+from coframe.node.recovery.driver import LogDriver
+from coframe.node.recovery.restore import continue_earlier_recovery
+from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.director import ReductionDirector
@@ -54,7 +57,9 @@ class CoreWorker:
     def __init__(self, runtime: NodeRuntime, control: ControlClient, ledger: Ledger, view: RoundView) -> None:
         records, wakeups = Records(ledger, runtime.blobs), Notifier()
         self._runtime = runtime
+        self._ledger = ledger
         self._view = view
+        self._log_driver = LogDriver(runtime, ledger, view, records)
         self._queues, self._report_sender = UploadQueues(), ReportSender(control)
         self.peers = Peers(
             runtime.settings,
@@ -94,9 +99,10 @@ class CoreWorker:
     @classmethod
     async def load(cls, runtime: NodeRuntime, control: ControlClient) -> Self:
         """Wait until the metadata store has a quorum."""
-        ledger = Ledger(runtime.metadata)
+        ledger = Ledger(runtime.metadata, runtime.keys)
         while True:
             try:
+                await continue_earlier_recovery(runtime.metadata)
                 await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
                 return cls(runtime, control, ledger, await RoundView.load(ledger))
             except UnavailableError:
@@ -108,13 +114,23 @@ class CoreWorker:
             self._view.run(self._runtime.blobs.peers.ping_majority),
             self.peers.run(),
             self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
-            self._follower.run(),
+            self._log_driver.run(),
             self._opener.run(),
-            self._controller.run(),
-            self._restorer.run(),
+            self._run_rounds(),
             self._reducer.raise_input_error(),
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )
+
+    async def _run_rounds(self) -> None:
+        """During a recovery the round may be outdated, so nothing evaluates it and its clock stands still."""
+        log = self._ledger.log
+        while True:
+            await log.changes.wait_until(lambda: log.state.is_serving)
+            is_recovering = log.changes.wait_until(lambda: not log.state.is_serving)
+            await run_until_first(self._follower.run(), self._controller.run(), self._restorer.run(), is_recovering)
+
+    async def raise_after_rewrite(self) -> None:
+        await raise_after_rewrite(self._ledger, self._view)
 
     async def free_ended_rounds(self) -> None:
         """The tracebacks of an ended round's cancelled tasks form cycles, which hold its weights.
@@ -197,7 +213,12 @@ async def run_core_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime, ControlClient(runtime) as control:
         worker = await CoreWorker.load(runtime, control)
         async with serve_control(runtime, worker.routes):
-            await run_until_first(worker.run(), worker.free_ended_rounds(), resign_while_slow(runtime, worker.peers))
+            await run_until_first(
+                worker.run(),
+                worker.free_ended_rounds(),
+                worker.raise_after_rewrite(),
+                resign_while_slow(runtime, worker.peers),
+            )
 
 
 if __name__ == "__main__":

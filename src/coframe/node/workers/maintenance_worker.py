@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import UNSET
 
 from coframe.node.ownership import OWNER_FILE_NAME
+from coframe.node.recovery.inputs import list_supplied_weights
 from coframe.node.runtime import open_runtime
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
@@ -19,7 +20,6 @@ from coframe.node.state.archives import (
     list_archives,
 )
 from coframe.node.state.ledger import Ledger, RoundState
-from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
 from coframe.node.state.retention import (
     EXPIRED_ROUND_KEY,

@@ -1,0 +1,183 @@
+"""The endpoint through which witnesses fetch the pool log, acknowledge its entries and answer a recovery."""
+
+import secrets
+from collections.abc import Sequence
+
+import structlog
+from aiohttp import web
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
+from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.context import ApiContext
+from coframe.node.http_buffers import send_buffer
+from coframe.node.recovery.log_state import LogState
+from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
+from coframe.node.recovery.replies import WitnessReply
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member
+from coframe.protocol.pool_log import (
+    LOG_SYNC_PATH,
+    Discontinuity,
+    Epoch,
+    EpochClaim,
+    LogEntry,
+    LogHead,
+    LogSegment,
+    LogUpdate,
+    WitnessReport,
+    get_acknowledged_index,
+    has_promised,
+)
+from coframe.protocol.signatures import Signed
+from coframe.storage.clock import get_unix_time_ms
+
+MAX_REPORT_SIZE = 256 << 10
+MIN_UPDATE_BYTES_PER_S = 10_000
+
+logger = structlog.get_logger()
+
+
+def find_superseding_epoch(report: WitnessReport, state: LogState) -> Epoch | None:
+    """Return the epoch in which another run of the nodes has signed something that ``state`` lacks."""
+    if report.promise is not None and report.promise.message.epoch > state.mode.epoch:
+        return report.promise.message.epoch
+    if report.head is not None and (head := report.head.message).epoch >= state.mode.epoch:
+        has_other_entry = head.position == (state.tail.epoch, state.tail.index) and not _is_current(report, state)
+        return head.epoch if has_other_entry or state.tail.is_behind(head.position) else None
+    return None
+
+
+def _is_current(report: WitnessReport, state: LogState) -> bool:
+    return report.head is not None and report.head.message.entry_hash == state.tail.entry_hash
+
+
+def _is_ahead(report: WitnessReport, state: LogState) -> bool:
+    return report.head is not None and state.tail.is_behind(report.head.message.position)
+
+
+async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
+    """Return the log's state, after starting a recovery if ``report`` proves that the pool has been superseded."""
+    log = context.ledger.log
+    if find_superseding_epoch(report, log.state) is None:
+        return log.state
+    while (epoch := find_superseding_epoch(report, state := await log.refresh())) is not None:
+        trust_root = context.runtime.keys.trust_root
+        if report.promise is not None and report.promise.message.epoch == epoch:
+            pool_id = trust_root.verify_message(report.promise).pool
+        elif report.head is not None:
+            pool_id = trust_root.verify_message(report.head).pool
+        if pool_id != trust_root.pool_id:
+            raise RefusalError(Reason.FORBIDDEN, f"the report is of pool {pool_id}, expected {trust_root.pool_id}")
+        if await log.swap_state(state, state.apply_event(Restarted(secrets.token_hex(32), epoch))):
+            logger.warning("epoch_superseded", era=epoch.era, number=epoch.number, was_serving=state.is_serving)
+    return state
+
+
+async def require_witness(call: Call, member: Member) -> None:
+    """A revoked site takes part while it counts: no other site may be able to store its revocation."""
+    log = call.context.ledger.log
+    if member.is_revoked and log.state.is_serving:
+        changes = await log.read_witnesses(log.state)
+        if not any(member.name in change.witnesses.names for change in changes):
+            message = f"key {call.public_key} of {member.name!r} was revoked or replaced"
+            raise RefusalError(Reason.UNAUTHENTICATED, message)
+
+
+async def _record_reply(call: Call, member: Member, report: WitnessReport, state: LogState) -> None:
+    epoch, polled_at_ms = state.mode.epoch, get_unix_time_ms() if call.get_count("wait_ms", 0) else 0
+    if state.is_serving:
+        reply = WitnessReply(epoch.nonce, get_acknowledged_index(report, epoch), polled_at_ms)
+    elif has_promised(report, epoch) and not _is_ahead(report, state):
+        # Only the plan's needs are stored, since the site chooses the size of ``supplied``.
+        needs = state.mode.plan.needs if isinstance(state.mode, AwaitingWitnesses) else None
+        reply = WitnessReply(epoch.nonce, 0, polled_at_ms, call.public_key, needs if report.supplied == needs else None)
+    else:
+        return
+    if report.promise is not None and report.promise.message.epoch == epoch:
+        await call.context.replies.record_reply(member.name, reply, state.final_index)
+
+
+def _has_update(report: WitnessReport, state: LogState) -> bool:
+    if report.promise is None or report.promise.message.epoch != state.mode.epoch:
+        return True
+    if state.is_serving:
+        return not _is_current(report, state)
+    needs = state.mode.plan.needs if isinstance(state.mode, AwaitingWitnesses) else None
+    return _is_log_requested(report, state) or needs not in (None, report.supplied)
+
+
+def _is_log_requested(report: WitnessReport, state: LogState) -> bool:
+    return not state.is_serving and not isinstance(state.mode, Resuming) and _is_ahead(report, state)
+
+
+def select_entries(entries: Sequence[LogEntry], report: WitnessReport) -> Sequence[LogEntry]:
+    """Return the entries after the head of ``report``, or all of them if that is not in the log."""
+    head = None if report.head is None else report.head.message
+    if head is not None and 0 <= (offset := head.index + 1 - entries[0].index) < len(entries):
+        return entries[offset:] if entries[offset].previous_hash == head.entry_hash else entries
+    return entries
+
+
+async def _encode_update(context: ApiContext, report: WitnessReport, state: LogState) -> bytes:
+    """All sites ask for the same entry at once, so they share one reply."""
+    mode, tail, signer, pool_id = state.mode, state.tail, context.runtime.keys.signer, context.runtime.identity.pool_id
+    entries: Sequence[LogEntry] = ()
+    if state.is_serving and not _is_current(report, state):
+        entries = select_entries(await context.ledger.log.read_entries(tail), report)
+    is_log_requested = _is_log_requested(report, state)
+
+    async def encode_update() -> bytes:
+        claim = signer.sign_message(EpochClaim(pool_id, mode.epoch))
+        if not state.is_serving:
+            needs = mode.plan.needs if isinstance(mode, AwaitingWitnesses) else None
+            return encode_message(LogUpdate(claim, None, True, is_log_requested, needs))
+        head = signer.sign_message(LogHead(pool_id, mode.epoch, tail.index, tail.entry_hash, state.final_index))
+        return encode_message(LogUpdate(claim, LogSegment(head, tuple(entries))))
+
+    return await context.log_updates.get_result((state.sequence, len(entries), is_log_requested, signer), encode_update)
+
+
+async def synchronize_log(call: Call, member: Member) -> web.StreamResponse:
+    context, log = call.context, call.context.ledger.log
+    await require_witness(call, member)
+    report = await call.read_message(WitnessReport, MAX_REPORT_SIZE)
+    if call.get_count("wait_ms", 0) == 0:
+        await log.refresh()
+    state = await _check_report(context, report)
+    await _record_reply(call, member, report, state)
+
+    def should_return() -> bool:
+        # A promise that did not count, or needs that were not yet the plan's, must be reported again.
+        has_other_plan = (
+            not state.is_serving and log.state.mode != state.mode and isinstance(log.state.mode, AwaitingWitnesses)
+        )
+        return _has_update(report, log.state) or has_other_plan or not context.view.has_contact
+
+    await log.changes.wait_until(should_return, call.get_wait_time_s())
+    context.view.require_contact()
+    body = await _encode_update(context, report, log.state)
+    return await send_buffer(call.request, body, {"Content-Type": "application/json"}, 200, MIN_UPDATE_BYTES_PER_S)
+
+
+async def follow_log(context: ApiContext) -> None:
+    """Keep the worker's copy of the log state current, and end the witnesses' polls if the node is cut off."""
+
+    async def forward_lost_contact() -> None:
+        while True:
+            await context.view.changes.wait_until(lambda: not context.view.has_contact)
+            context.ledger.log.changes.notify()
+            await context.view.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+
+    await run_until_first(context.ledger.log.run(), forward_lost_contact())
+
+
+async def list_discontinuities(call: Call, _: Member) -> tuple[Signed[Discontinuity], ...]:
+    return (await call.context.ledger.log.refresh()).tail.discontinuities
+
+
+ROUTES = [
+    Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, admits_revoked=True),
+    Route("GET", "/v1/discontinuities", ANY_ROLE, list_discontinuities),
+]

@@ -1,0 +1,269 @@
+"""Compares the adopted log with the stored chain: what stays, which rounds are lost, and which weights remain."""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+
+from coframe.node.recovery.inputs import list_supplied_weights, read_supplied_headers
+from coframe.node.recovery.mode import RecoveryPlan
+from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, Ledger, RoundCarryover, RoundState
+from coframe.node.state.records import Records
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import MAX_INTEGER, decode_message, hash_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.pool_log import RecoveryNeeds
+from coframe.protocol.rounds import Revision, RoundReport, RoundResult
+from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.archive import ArchiveUnavailableError
+from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.metadata import MetadataStore
+
+MAX_REQUESTED_ANCESTOR_COUNT = 8  # If no site has the head's weights, a site that lags may have an ancestor's.
+
+
+@dataclass(frozen=True)
+class ChainChanges:
+    """What a recovery writes if the stored round state is not the adopted one."""
+
+    state: RoundState  # If rounds are lost, it lacks their last result.
+    chain: list[Revision]
+    kept_revision_count: int
+    kept_round_count: int
+    stored_revision_count: int
+    stored_round_count: int
+    lost_rounds: range
+    carryover: RoundCarryover  # With a best revision whose weights the pool has.
+    base: Revision  # The head, or else its nearest ancestor whose weights the pool has.
+    revert_to: int | None
+    recovered_numbers: set[int] = field(default_factory=set)  # The new revisions whose weights the pool has.
+
+
+def link_chain(stored: Sequence[Revision], head: Revision, headers: Iterable[Revision]) -> tuple[list[Revision], int]:
+    """Return the revisions up to ``head`` that ``stored`` lacks, and the number of the first one.
+
+    Only hashes select the headers. If one is missing, the first revision's parent is not in ``stored``.
+    """
+    by_hash, added, revision = {hash_message(header): header for header in headers}, [], head
+    while revision.number >= len(stored) or stored[revision.number] != revision:
+        added.append(revision)
+        is_linked = 0 < revision.number <= len(stored) and (
+            hash_message(stored[revision.number - 1]) == revision.parent_hash
+        )
+        if is_linked or revision.parent_hash not in by_hash:
+            break
+        revision = by_hash[revision.parent_hash]
+    return added[::-1], head.number + 1 - len(added)
+
+
+def extend_head(head: Revision, headers: Iterable[Revision]) -> Revision:
+    """Return the newest descendant of ``head`` among ``headers``."""
+    children = {header.parent_hash: header for header in headers}
+    while (child := children.get(hash_message(head))) is not None:
+        head = child
+    return head
+
+
+def find_head_after(chain: Sequence[Revision], round_number: int) -> Revision:
+    return chain[bisect_right(chain, round_number, key=lambda revision: revision.round_number) - 1]
+
+
+def count_kept_results(
+    stored: Sequence[RoundResult], chain: Sequence[Revision], logged: Mapping[int, RoundResult]
+) -> int:
+    """Return the length of the prefix of ``stored`` that neither ``chain`` nor a logged result contradicts."""
+    for count, result in enumerate(stored):
+        other = logged.get(result.round_number, result)
+        is_placeholder = any(item.skip and item.skip.reason is Reason.ROUND_LOST for item in (result, other))
+        if result.head_hash != hash_message(find_head_after(chain, count + 1)) or not (
+            is_placeholder or result == other
+        ):
+            return count
+    return len(stored)
+
+
+def walk_ancestors(chain: Sequence[Revision], number: int) -> Iterator[Revision]:
+    """Yield revision ``number``, its base, that one's base and so on. This omits what a revert has discarded."""
+    yield (revision := chain[number])
+    while revision.number > 0:
+        yield (revision := chain[revision.base_revision])
+
+
+class _WeightFinder:
+    def __init__(self, blobs: BlobStore, chain: Sequence[Revision], stored_count: int, supplied: set[BlobRef]) -> None:
+        self._blobs, self._chain, self._stored_count, self._supplied = blobs, chain, stored_count, supplied
+        self._results: dict[int, bool] = {}
+        self.missing: list[BlobRef] = []  # Those that a site may hold, and that would be better than the result.
+
+    def list_recovered_numbers(self) -> set[int]:
+        new_revisions = self._chain[self._stored_count :]
+        return {item.number for item in new_revisions if self._results.get(item.number, item.weights in self._supplied)}
+
+    async def _has_weights(self, revision: Revision) -> bool:
+        if revision.number < self._stored_count or revision.weights in self._supplied:
+            return await has_blob(self._blobs, revision.weights)
+        try:
+            data = await self._blobs.get(revision.weights)
+        except ArchiveUnavailableError:
+            raise
+        except RefusalError:  # The nodes are not expected to have them, so one that is down must not block this.
+            return False
+        await self._blobs.put(revision.weights, data)  # They may be in the archive only.
+        return True
+
+    async def find_ancestor(self, number: int) -> Revision:
+        """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
+        for depth, revision in enumerate(walk_ancestors(self._chain, number)):
+            is_near = depth < MAX_REQUESTED_ANCESTOR_COUNT
+            if revision.number not in self._results:
+                is_known = revision.number < self._stored_count or revision.weights in self._supplied
+                self._results[revision.number] = (is_near or is_known) and await self._has_weights(revision)
+            if self._results[revision.number]:
+                return revision
+            if is_near and revision.weights not in self.missing:
+                self.missing.append(revision.weights)
+        raise RefusalError(Reason.NOT_FOUND, f"no node has the weights of revision {number} or of any of its ancestors")
+
+
+async def has_blob(blobs: BlobStore, blob: BlobRef) -> bool:
+    try:
+        await blobs.get(blob)
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_FOUND:
+            raise
+        return False
+    return True
+
+
+class ChainPlanner:
+    def __init__(self, metadata: MetadataStore, blobs: BlobStore, ledger: Ledger, records: Records) -> None:
+        self._metadata = metadata
+        self._blobs = blobs
+        self._ledger = ledger
+        self._records = records
+
+    async def plan_recovery(self, logged_states: Sequence[RoundState]) -> tuple[RecoveryPlan, ChainChanges | None]:
+        """``logged_states`` are the round states in the adopted log, in order. The other logged records are installed.
+
+        A backup of a release without a log has none. Its chain continues with the headers that the sites supply.
+        """
+        stored, headers = await self._ledger.get_state(), await read_supplied_headers(self._metadata)
+        if logged_states:
+            target, first_revision = logged_states[-1], None
+        else:
+            headers += await self._ledger.list_revisions(stored.head.number + 1, MAX_INTEGER // 2)
+            target = replace(stored, head=extend_head(stored.head, headers))
+            first_revision = target.head.number + 1
+        revert_to = (await self._ledger.get_settings()).revert_to
+        changes, missing_weights, lacks_headers = None, list[BlobRef](), False
+        if not await self._is_stored(stored, target):
+            revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
+            added, kept_count = link_chain(revisions, target.head, [*headers, *(item.head for item in logged_states)])
+            parent_hashes = [hash_message(item) for item in islice(revisions, max(kept_count - 1, 0), kept_count)]
+            if lacks_headers := bool(added) and [added[0].parent_hash] != parent_hashes:
+                first_revision = min(kept_count - 1, len(revisions))
+                target, logged_states, added, kept_count = stored, (), [], stored.head.number + 1
+            chain = [*revisions[:kept_count], *added]
+            changes, missing_weights = await self._plan_changes(
+                stored, target, logged_states, chain, kept_count, len(revisions), revert_to
+            )
+            target, revert_to = changes.state, changes.revert_to
+        has_needs = first_revision is not None or bool(missing_weights)
+        plan = RecoveryPlan(
+            stored_revision=stored.head.number,
+            stored_round=stored.ended_round_number,
+            head_revision=target.head.number,
+            head_hash=hash_message(target.head),
+            weights_revision=target.head.number if revert_to is None else revert_to,
+            round_number=max(target.round_number, target.head.round_number),
+            lost_round_count=len(changes.lost_rounds) if changes else 0,
+            needs=RecoveryNeeds(first_revision, tuple(missing_weights)) if has_needs else None,
+            lacks_headers=lacks_headers,
+        )
+        return plan, changes
+
+    async def _list_values(self, prefix: str) -> Iterable[bytes]:
+        return (await self._metadata.get_prefix(prefix)).values()
+
+    async def _is_stored(self, stored: RoundState, target: RoundState) -> bool:
+        """An interrupted recovery can leave revisions and results beyond the round state."""
+        return (
+            (stored.head, stored.record, stored.result) == (target.head, target.record, target.result)
+            and not await self._ledger.list_revisions(stored.head.number + 1, 1)
+            and not await self._ledger.list_results(stored.ended_round_number + 1, 1)
+        )
+
+    async def _plan_changes(
+        self,
+        stored: RoundState,
+        target: RoundState,
+        logged_states: Sequence[RoundState],
+        chain: list[Revision],
+        kept_revision_count: int,
+        stored_revision_count: int,
+        revert_to: int | None,
+    ) -> tuple[ChainChanges, list[BlobRef]]:
+        """Also return the weights that a site should supply."""
+        results = [decode_message(item, RoundResult) for item in await self._list_values(RESULT_PREFIX)]
+        logged_results = {item.result.round_number: item.result for item in logged_states if item.result}
+        candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
+        kept_results = candidates[: count_kept_results(candidates, chain, logged_results)]
+        last_result = kept_results[-1] if kept_results else None
+        if target.phase != "ended" and last_result == target.result and await self._can_continue(stored, target):
+            is_same_round = stored.record == target.record
+            state = stored if is_same_round else replace(target, opened_at_ms=get_unix_time_ms())
+            lost_rounds = range(0)
+        else:
+            lost_rounds = range(len(kept_results) + 1, max(target.round_number, target.head.round_number) + 1)
+            # Sites hold the real record of the last round, and would take another one for a reissued round.
+            state = RoundState("ended", target.head, target.record, None, target.opened_at_ms, result=last_result)
+
+        carryover = await self._ledger.get_carryover()
+        if carryover is None or carryover.round_number not in lost_rounds:
+            report = last_result and await self._records.read_message(last_result.report, RoundReport)
+            carryover = RoundCarryover.from_report(report) if report else RoundCarryover()
+            if target.head.round_number > carryover.round_number:  # Nothing has compared the later revisions.
+                carryover = replace(carryover, best_revision=target.head.number)
+        stored_count = min(kept_revision_count, stored.head.number + 1)
+        finder = _WeightFinder(self._blobs, chain, stored_count, set(await list_supplied_weights(self._metadata)))
+        base = await finder.find_ancestor(target.head.number)
+        if revert_to is not None:
+            revert_to = (await finder.find_ancestor(min(revert_to, target.head.number))).number
+        elif base != target.head:
+            revert_to = base.number
+        best = await finder.find_ancestor(carryover.best_revision)
+        # The newest revision replaces a lost best one, unless the pool had found it to be a regression.
+        if best.number != carryover.best_revision and not carryover.history.reverts_to_best:
+            best = base
+        changes = ChainChanges(
+            state=state,
+            chain=chain,
+            kept_revision_count=kept_revision_count,
+            kept_round_count=len(kept_results),
+            stored_revision_count=stored_revision_count,
+            stored_round_count=len(results),
+            lost_rounds=lost_rounds,
+            carryover=replace(carryover, best_revision=best.number),
+            base=base,
+            revert_to=revert_to,
+            recovered_numbers=finder.list_recovered_numbers(),
+        )
+        return changes, finder.missing
+
+    async def _can_continue(self, stored: RoundState, target: RoundState) -> bool:
+        """Return whether the nodes can run the round of ``target``, whose predecessor they have."""
+        record = target.require_record()
+        if stored.record == record:
+            return stored.phase != "ended"  # Otherwise they have deleted its slots, and revealed its secret.
+        if target.phase != "open":
+            return False
+        try:
+            for blob in (record.roster, *(await self._records.get_config(record.config)).list_blobs()):
+                await self._blobs.get(blob)
+            for blob in {record.base_weights, record.best_weights}:
+                await self._blobs.get(blob)
+        except RefusalError:
+            return False
+        return True

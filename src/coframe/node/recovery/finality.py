@@ -1,0 +1,86 @@
+"""What a serving pool does with its log: it makes entries final, appoints the witnesses and writes snapshots."""
+
+import secrets
+
+import structlog
+from msgspec.structs import replace
+
+from coframe.node.recovery.entry_content import compute_round_block_size
+from coframe.node.recovery.log_state import WITNESSES_KEY, LogState
+from coframe.node.recovery.mode import SitesAppointed
+from coframe.node.recovery.replies import REWRITE_INTERVAL_S, ReplyTable
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.records import Records
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.members import Member
+from coframe.protocol.standings import is_suspended
+from coframe.protocol.witnesses import WitnessChange, compute_final_index, propose_witnesses
+from coframe.storage.clock import get_unix_time_ms
+
+ONLINE_PERIOD_MS = 3000 * REWRITE_INTERVAL_S
+MIN_COMPACTED_SIZE = 256 << 10  # A snapshot follows once the later entries exceed both this and the last snapshot.
+
+logger = structlog.get_logger()
+
+
+async def list_candidates(
+    ledger: Ledger, records: Records, round_state: RoundState, members: list[Member]
+) -> tuple[list[str], int]:
+    """Return the next round's roster and quorum."""
+    standings, round_number = await records.get_standings(round_state), round_state.round_number + 1
+    names = [
+        member.name
+        for member in members
+        if member.is_active_site and not is_suspended(member, standings.get(member.name), round_number)
+    ]
+    config = await records.get_config((await ledger.get_settings()).config)
+    return names, config.rounds.compute_quorum(len(names))
+
+
+def needs_snapshot(state: LogState) -> bool:
+    """A snapshot waits for a pending revision, whose entry the sites need to begin their download."""
+    return state.pending is None and state.tail.later_size > max(MIN_COMPACTED_SIZE, state.tail.snapshot_size)
+
+
+class Finality:
+    """Every node runs this. Each step is one conditional write, and does nothing if ``state`` is outdated."""
+
+    def __init__(self, ledger: Ledger, records: Records, replies: ReplyTable) -> None:
+        self._ledger = ledger
+        self._log = ledger.log
+        self._records = records
+        self._replies = replies
+        self._members: tuple[bytes | None, list[Member]] | None = None  # With their membership version.
+
+    async def finalize_entries(self, state: LogState) -> None:
+        if state.final_index == state.tail.index:
+            return
+        indices = {name: reply.index for name, reply in self._replies.select_replies(state.mode.epoch).items()}
+        final_index = compute_final_index(await self._log.read_witnesses(state), state.final_index, indices)
+        if final_index > state.final_index:
+            # A reply can reach this process before the entry that it acknowledges.
+            updated = state.advance_final_index(min(final_index, state.tail.index))
+            if await self._log.swap_state(state, updated) is None:
+                await self._log.refresh()
+
+    async def appoint_witnesses(self, state: LogState, round_state: RoundState) -> None:
+        """Make the next round's roster the witness set, once enough of its sites are online."""
+        changes, version = await self._log.read_witnesses(state), await self._ledger.get_membership_version()
+        if self._members is None or self._members[0] != version:
+            self._members = version, await self._ledger.list_members()
+        names, quorum = await list_candidates(self._ledger, self._records, round_state, self._members[1])
+        replies, oldest_ms = self._replies.select_replies(state.mode.epoch), get_unix_time_ms() - ONLINE_PERIOD_MS
+        online_names = [name for name, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
+        if (witnesses := propose_witnesses(changes, names, quorum, online_names)) is None:
+            return
+        updated = replace(state, witness_version=state.sequence + 1)
+        if not changes[-1].witnesses.names:
+            updated = updated.apply_event(SitesAppointed(secrets.token_hex(32)))
+        puts = {WITNESSES_KEY: encode_message((*changes, WitnessChange(state.tail.index + 1, witnesses)))}
+        block_size = compute_round_block_size(len(changes[-1].witnesses.names) + len(names))
+        updated, entry_record = self._log.build_append(updated, "witnesses_changed", puts, block_size)
+        if await self._log.swap_state(state, updated, puts | entry_record) is None:
+            await self._log.refresh()
+        else:
+            quorums = {"write_quorum": witnesses.write_quorum, "read_quorum": witnesses.read_quorum}
+            logger.info("witnesses_appointed", site_count=len(names), **quorums)

@@ -1,0 +1,117 @@
+"""What members give to a recovery: a newer log, headers, weights, and the administrator's urgent changes."""
+
+import secrets
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import reduce
+
+from msgspec.structs import replace
+
+from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState, LogTail, format_entry_key
+from coframe.node.recovery.mode import InputChanged, Restarted
+from coframe.node.recovery.pool_log import PoolLog
+from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, advance_settings
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.members import Member, MemberName
+from coframe.protocol.pool_log import LogEntry, LogSegment
+from coframe.protocol.rounds import Revision
+from coframe.storage.metadata import MetadataStore
+
+HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
+WEIGHTS_PREFIX = RECOVERY_PREFIX + "weights/"  # By digest, the references of the supplied weights.
+HELD_PREFIX = RECOVERY_PREFIX + "held/"
+BACKUP_RETENTION_KEY = RECOVERY_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
+MAX_BATCH_RECORD_COUNT = 1000
+MAX_BATCH_BYTES = 1 << 20
+
+
+class HeldChange(Message, frozen=True):
+    """An administrator's change during a recovery. It applies to whichever log the pool adopts."""
+
+    administrator_key: Digest | None  # The change is void if that log has withdrawn this key. None in a restore.
+    revoked_names: tuple[MemberName, ...] = ()
+    last_round: Count | None = None  # A pause.
+    administrator: Member | None = None  # The one that a restore enrolls.
+
+
+def build_held_record(change: HeldChange) -> dict[str, bytes]:
+    """A restore's change sorts first."""
+    value = encode_message(change)
+    return {f"{HELD_PREFIX}{change.administrator_key or '-'}/{hash_bytes(value)}": value}
+
+
+def apply_held_changes(records: Mapping[str, bytes], changes: Iterable[HeldChange]) -> dict[str, bytes]:
+    """Return the logged ``records`` after ``changes``."""
+    updated = dict(records)
+    for change in changes:
+        members = {
+            key: decode_message(value, Member) for key, value in updated.items() if key.startswith(MEMBER_PREFIX)
+        }
+        administrator_keys = {member.public_key for member in members.values() if member.is_active_administrator}
+        if change.administrator_key not in (None, *administrator_keys):
+            continue
+        if change.administrator is not None:
+            updated[MEMBER_PREFIX + change.administrator.name] = encode_message(change.administrator)
+        for key in members.keys() & {MEMBER_PREFIX + name for name in change.revoked_names}:
+            updated[key] = encode_message(replace(members[key], is_revoked=True))
+        settings = decode_message(updated[SETTINGS_KEY], PoolSettings)
+        if change.last_round is not None and (settings.last_round is None or settings.last_round > change.last_round):
+            paused = advance_settings(settings, replace(settings, last_round=change.last_round))
+            updated[SETTINGS_KEY] = encode_message(paused)
+    return updated
+
+
+def split_records(records: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
+    """Yield ``records`` in order, in batches that each fit a transaction."""
+    batch: dict[str, bytes] = {}
+    byte_count = 0
+    for key, value in records.items():
+        if len(batch) == MAX_BATCH_RECORD_COUNT or (batch and byte_count + len(value) > MAX_BATCH_BYTES):
+            yield batch
+            batch, byte_count = {}, 0
+        batch[key] = value
+        byte_count += len(value)
+    if batch:
+        yield batch
+
+
+def build_entry_records(entries: Sequence[LogEntry]) -> tuple[LogTail, dict[str, bytes]]:
+    """Return the tail of a log that has a snapshot, and the records of its entries from the newest snapshot on."""
+    kept = entries[max(offset for offset, entry in enumerate(entries) if entry.is_snapshot) :]
+    records = {format_entry_key(entry.index, hash_message(entry)): encode_message(entry) for entry in kept}
+    return reduce(LogTail.extend, kept, LogTail()), records
+
+
+async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegment) -> None:
+    """Make the verified ``segment`` the pool's log, if it is later. A serving pool then enters a recovery."""
+    head = segment.head.message
+    while (state := await log.refresh()).tail.is_behind(head.position):
+        tail, records = build_entry_records(segment.entries)
+        for batch in split_records(records):  # No reader reaches them before the tail does.
+            await metadata.transact({}, batch)
+        final_index = max(head.final_index, state.final_index if state.tail.epoch == head.epoch else 0)
+        is_superseded = state.is_serving or head.epoch >= state.mode.epoch
+        event = Restarted(secrets.token_hex(32), head.epoch) if is_superseded else InputChanged()
+        await log.swap_state(state, replace(state.apply_event(event), tail=tail, final_index=final_index), {})
+
+
+async def store_inputs(log: PoolLog, records: Mapping[str, bytes]) -> LogState | None:
+    """Add ``records`` to the recovery, and have it plan again. Return None if the pool is serving."""
+    while not (state := await log.refresh()).is_serving:
+        if (updated := await log.swap_state(state, state.apply_event(InputChanged()), records)) is not None:
+            return updated
+    return None
+
+
+async def read_held_changes(metadata: MetadataStore) -> list[HeldChange]:
+    return [decode_message(value, HeldChange) for value in (await metadata.get_prefix(HELD_PREFIX)).values()]
+
+
+async def read_supplied_headers(metadata: MetadataStore) -> list[Revision]:
+    return [decode_message(value, Revision) for value in (await metadata.get_prefix(HEADER_PREFIX)).values()]
+
+
+async def list_supplied_weights(metadata: MetadataStore) -> list[BlobRef]:
+    """Return the weights that a recovering pool has received, and that no report names yet."""
+    return [decode_message(value, BlobRef) for value in (await metadata.get_prefix(WEIGHTS_PREFIX)).values()]

@@ -1,0 +1,78 @@
+"""The one record that every append, finality update and change of the mode compares and swaps."""
+
+from msgspec.structs import replace
+
+from coframe.node.recovery.mode import ModeEvent, PoolMode, Serving, advance_mode
+from coframe.protocol.encoding import Count, Digest, Message, hash_message
+from coframe.protocol.pool_log import Discontinuity, Epoch, LogEntry
+from coframe.protocol.rounds import ZERO_DIGEST
+from coframe.protocol.signatures import Signed
+from coframe.storage.clock import get_unix_time_ms
+
+LOG_STATE_KEY = "log/state"
+ENTRY_PREFIX = "log/entries/"  # By index and hash. Only those that the head's hash chain reaches belong to the log.
+REPLY_PREFIX = "log/replies/"
+RECOVERY_PREFIX = "recovery/"  # The inputs of the recovery in progress. Its last transaction deletes them.
+WITNESSES_KEY = "witnesses"  # The ``WitnessChange`` records that may still count.
+
+
+class LogTail(Message, frozen=True):
+    """What an append needs to know of the stored entries. The default describes a pool without a log."""
+
+    epoch: Epoch | None = None
+    index: Count = 0
+    entry_hash: Digest = ZERO_DIGEST
+    discontinuities: tuple[Signed[Discontinuity], ...] = ()
+    snapshot_index: Count = 0
+    snapshot_size: Count = 0
+    later_size: Count = 0  # Of the entries after the snapshot.
+
+    def extend(self, entry: LogEntry) -> "LogTail":
+        size = len(entry.ciphertext)
+        tail = replace(self, epoch=entry.epoch, index=entry.index, entry_hash=hash_message(entry))
+        tail = replace(tail, discontinuities=entry.discontinuities)
+        if entry.is_snapshot:
+            return replace(tail, snapshot_index=entry.index, snapshot_size=size, later_size=0)
+        return replace(tail, later_size=self.later_size + size)
+
+    def is_behind(self, position: tuple[Epoch, int]) -> bool:
+        return self.epoch is None or (self.epoch, self.index) < position
+
+
+class PendingRevision(Message, frozen=True):
+    """The head revision while it is not final. No round opens on it, so there is at most one."""
+
+    number: Count
+    index: Count  # It is final once this entry is.
+    time_ms: Count  # Unix time of its commit; for the status only.
+
+
+class LogState(Message, frozen=True):
+    sequence: Count  # Increases with every write, so no value recurs.
+    mode: PoolMode
+    tail: LogTail
+    final_index: Count
+    final_revision: Count  # The newest revision that the nodes may sign.
+    pending: PendingRevision | None = None
+    witness_version: Count = 0  # Increases whenever the record ``WITNESSES_KEY`` may have changed.
+    rewrite_count: Count = 0  # Of the recoveries that replaced records which a running worker may have cached.
+
+    @property
+    def is_serving(self) -> bool:
+        return isinstance(self.mode, Serving)
+
+    def apply_event(self, event: ModeEvent) -> "LogState":
+        return replace(self, mode=advance_mode(self.mode, event))
+
+    def advance_final_index(self, final_index: int) -> "LogState":
+        if self.pending is None or final_index < self.pending.index:
+            return replace(self, final_index=final_index)
+        return replace(self, final_index=final_index, final_revision=self.pending.number, pending=None)
+
+    def skip_sequence(self) -> "LogState":
+        """Outrank the copies in workers that outlive a return to older disks. No safety rests on the clock."""
+        return replace(self, sequence=max(self.sequence + 1, 1000 * get_unix_time_ms()))
+
+
+def format_entry_key(index: int, entry_hash: str = "") -> str:
+    return f"{ENTRY_PREFIX}{index:016d}-{entry_hash}"

@@ -1,0 +1,288 @@
+"""The steps of a recovery: install the adopted log, count the promises, and start the epoch.
+
+Any node can make a step. Each of its writes advances the log state's sequence, so of two concurrent attempts only one
+continues, and a new input ends the attempt that did not see it.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
+
+import structlog
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.concurrency.tasks import map_concurrently
+from coframe.node.recovery.chain_plan import ChainChanges, ChainPlanner, has_blob
+from coframe.node.recovery.entry_content import EventKind, compute_round_block_size, decrypt_content
+from coframe.node.recovery.inputs import (
+    BACKUP_RETENTION_KEY,
+    MAX_BATCH_RECORD_COUNT,
+    apply_held_changes,
+    read_held_changes,
+    split_records,
+)
+from coframe.node.recovery.log_state import RECOVERY_PREFIX, WITNESSES_KEY, LogState, PendingRevision
+from coframe.node.recovery.lost_rounds import build_placeholder_report, store_lost_round
+from coframe.node.recovery.mode import (
+    AwaitingWitnesses,
+    EpochStarted,
+    InputChanged,
+    LogInstalled,
+    RecoveryPlan,
+    RepliesCounted,
+    Resuming,
+)
+from coframe.node.recovery.pool_log import FIRST_WITNESSES, PoolLog
+from coframe.node.recovery.replies import ReplyTable, WitnessReply
+from coframe.node.runtime import NodeRuntime
+from coframe.node.state import ledger
+from coframe.node.state.ledger import Ledger, RoundState, advance_settings, format_numbered_key
+from coframe.node.state.records import Records
+from coframe.node.state.retention import EXPIRED_ROUND_KEY
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.members import Member
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.witnesses import MissingPromises, WitnessChange, WitnessSet, find_missing_promises
+from coframe.storage.clock import get_unix_time_ms
+
+LOST_ROUND_CONCURRENCY = 8
+LOST_ROUNDS_PER_TRANSACTION = 64
+
+logger = structlog.get_logger()
+
+
+class SupersededError(Exception):
+    """Another node has made this step, or its inputs have changed."""
+
+
+class _FencedWriter:
+    def __init__(self, log: PoolLog, state: LogState) -> None:
+        self._log = log
+        self.state = state
+
+    async def commit(
+        self,
+        updated: LogState,
+        puts: Mapping[str, bytes],
+        delete_prefixes: Collection[str] = (),
+        delete_keys: Collection[str] = (),
+    ) -> None:
+        if (written := await self._log.swap_state(self.state, updated, puts, delete_prefixes, delete_keys)) is None:
+            raise SupersededError
+        self.state = written
+
+    async def put_records(self, records: Mapping[str, bytes]) -> None:
+        for batch in split_records(records):
+            await self.commit(self.state, batch)
+
+    async def delete_records(self, keys: Iterable[str]) -> None:
+        keys = list(keys)
+        for start in range(0, len(keys), MAX_BATCH_RECORD_COUNT):
+            await self.commit(self.state, {}, delete_keys=keys[start : start + MAX_BATCH_RECORD_COUNT])
+
+
+@dataclass(frozen=True)
+class _ReplayedLog:
+    records: dict[str, bytes]
+    round_states: list[RoundState]
+    final_revisions: set[int]  # Those that a final entry publishes.
+
+
+def find_missing_replies(
+    changes: tuple[WitnessChange, ...],
+    final_index: int,
+    members: Iterable[Member],
+    replies: Mapping[str, WitnessReply],
+    plan: RecoveryPlan | None = None,
+) -> MissingPromises | None:
+    """Return the promises that are missing. With ``plan``, one counts only once its witness has supplied the needs."""
+    promised = [
+        member
+        for member in members
+        if (reply := replies.get(member.name)) is not None
+        and member.public_key is not None
+        and reply.promising_key == member.public_key
+        and (plan is None or plan.needs in (None, reply.supplied))
+    ]
+    has_administrator = any(member.is_active_administrator for member in promised)
+    return find_missing_promises(changes, final_index, {member.name for member in promised}, has_administrator)
+
+
+def diff_member_records(
+    stored: Mapping[str, bytes], adopted: Mapping[str, bytes]
+) -> tuple[dict[str, bytes], list[str]]:
+    """Return the puts and deletions that make the index of the members' keys match the ``adopted`` records."""
+    puts: dict[str, bytes] = {}
+    deletions: list[str] = []
+    for key in sorted(stored.keys() | adopted.keys()):
+        if key.startswith(ledger.MEMBER_PREFIX) and stored.get(key) != adopted.get(key):
+            old, new = (decode_message(item[key], Member) if key in item else None for item in (stored, adopted))
+            if new is not None and new.public_key is not None:
+                puts[ledger.MEMBER_KEY_PREFIX + new.public_key] = new.name.encode()
+            elif old is not None and old.public_key and (new is None or new.invitation_hash == old.invitation_hash):
+                deletions.append(ledger.MEMBER_KEY_PREFIX + old.public_key)  # The site can repeat its abandoned join.
+    return puts, [key for key in deletions if key not in puts]
+
+
+class Recovery:
+    def __init__(self, runtime: NodeRuntime, pool_ledger: Ledger, records: Records, replies: ReplyTable) -> None:
+        self._runtime = runtime
+        self._ledger = pool_ledger
+        self._log = pool_ledger.log
+        self._records = records
+        self._replies = replies
+        self._planner = ChainPlanner(runtime.metadata, runtime.blobs, pool_ledger, records)
+        self._members: tuple[int, list[Member]] | None = None  # With the log state's sequence.
+
+    async def _replay_log(self, state: LogState) -> _ReplayedLog:
+        replayed = _ReplayedLog({}, [], set())
+        for entry in await self._log.read_entries(state.tail):
+            content = decrypt_content(self._runtime.keys.get_data_key(entry.key_version), entry.ciphertext)
+            replayed.records.update((key, value.encode()) for key, value in content.records.items())
+            if ledger.STATE_KEY in content.records:
+                replayed.round_states.append(decode_message(replayed.records[ledger.STATE_KEY], RoundState))
+            if entry.revision is not None and entry.index <= state.final_index:
+                replayed.final_revisions.add(entry.revision.number)
+        return replayed
+
+    async def install_log(self, state: LogState) -> None:
+        """Write every logged record but the round state, so that the log's members and witnesses count."""
+        writer, replayed = _FencedWriter(self._log, state), await self._replay_log(state)
+        stored = await self._log.read_logged_records()
+        adopted = apply_held_changes(replayed.records or stored, await read_held_changes(self._runtime.metadata))
+        adopted[ledger.STATE_KEY] = stored[ledger.STATE_KEY]
+        adopted[ledger.SETTINGS_KEY] = encode_message(await self._recover_settings(stored, adopted))
+        index_puts, index_deletions = diff_member_records(stored, adopted)
+        deletions = sorted(stored.keys() - adopted.keys())
+        # In this order, each stored member's key is in the index at all times.
+        await writer.put_records(
+            index_puts | {key: value for key, value in adopted.items() if stored.get(key) != value}
+        )
+        if deletions:
+            await writer.commit(replace(writer.state, rewrite_count=writer.state.rewrite_count + 1), {})
+        await writer.delete_records([*deletions, *index_deletions])
+        plan, _ = await self._planner.plan_recovery(replayed.round_states)
+        updated = replace(writer.state.apply_event(LogInstalled(plan)), witness_version=writer.state.sequence + 1)
+        await writer.commit(updated, {ledger.MEMBERSHIP_VERSION_KEY: b"%d" % updated.witness_version})
+
+    async def _recover_settings(self, stored: Mapping[str, bytes], adopted: Mapping[str, bytes]) -> PoolSettings:
+        """Return the adopted settings, with assets and withheld episodes that the nodes have. No site holds those."""
+        for key, value in adopted.items():
+            if key.startswith(ledger.CONFIG_PREFIX) and key not in stored:
+                await self._records.store_message(decode_message(value, PoolConfig))
+        previous, settings = (decode_message(item[ledger.SETTINGS_KEY], PoolSettings) for item in (stored, adopted))
+        if settings.config == previous.config:
+            return settings
+        blobs, fallback = self._runtime.blobs, await self._records.get_config(previous.config)
+        if ledger.CONFIG_PREFIX + settings.config.digest not in adopted and not await has_blob(blobs, settings.config):
+            logger.warning("configuration_lost", advice="repeat `coframe pool configure` and `coframe pool upgrade`")
+            return replace(settings, config=previous.config)
+        config = await self._records.get_config(settings.config)
+        if config.assets != fallback.assets and not await has_blob(blobs, config.assets):
+            logger.warning("assets_lost", advice="repeat `coframe pool upgrade`")
+            return replace(settings, config=previous.config)
+        if config.withheld not in (UNSET, fallback.withheld) and not await has_blob(blobs, config.list_blobs()[-1]):
+            logger.warning("withheld_episodes_lost", advice="upload them again with `coframe pool configure`")
+            config = replace(config, withheld=fallback.withheld)
+        return replace(settings, config=await self._records.store_message(config))
+
+    async def count_replies(self, state: LogState, mode: AwaitingWitnesses) -> None:
+        if self._members is None or self._members[0] != state.sequence:
+            self._members = state.sequence, await self._ledger.list_members()
+        changes, replies = await self._log.read_witnesses(state), self._replies.select_replies(mode.epoch)
+        find_missing = partial(find_missing_replies, changes, state.final_index, self._members[1], replies)
+        log_era = state.tail.epoch.era if state.tail.epoch else None
+        updated = state.apply_event(RepliesCounted(log_era, find_missing() is None, find_missing(mode.plan) is None))
+        if updated != state:
+            await _FencedWriter(self._log, state).commit(updated, {})
+
+    async def start_epoch(self, state: LogState, mode: Resuming) -> None:
+        writer, replayed = _FencedWriter(self._log, state), await self._replay_log(state)
+        plan, changes = await self._planner.plan_recovery(replayed.round_states)
+        if (plan.head_hash, plan.weights_revision) != (mode.plan.head_hash, mode.plan.weights_revision):
+            await writer.commit(state.apply_event(InputChanged()), {})  # The witnesses answered for another plan.
+            return
+        stored = round_state = await self._ledger.get_state()
+        settings = previous_settings = await self._ledger.get_settings()
+        puts: dict[str, bytes] = {}
+        delete_prefixes, final_revision = [RECOVERY_PREFIX], state.final_revision
+        if changes is not None:
+            round_state = await self._write_chain(writer, changes, settings)
+            settings = replace(settings, revert_to=changes.revert_to)
+            final_revision = min(final_revision, changes.kept_revision_count - 1)
+            puts |= {ledger.STATE_KEY: encode_message(round_state)} | await self._build_expiry_record(changes)
+        if round_state.phase == "ended" or round_state.record != stored.record:
+            delete_prefixes += [ledger.SLOT_PREFIX, ledger.ROUND_TIME_PREFIX] + [ledger.ATTEMPT_PREFIX] * bool(changes)
+        if not replayed.records:  # Without a log, a revocation or a revert after the backup may be missing.
+            settings = replace(settings, last_round=round_state.round_number)
+        if settings != previous_settings:
+            puts[ledger.SETTINGS_KEY] = encode_message(advance_settings(previous_settings, settings))
+
+        updated = writer.state.apply_event(EpochStarted(replace(plan, stored_revision=mode.plan.stored_revision)))
+        entry_index, head = state.tail.index + 1, round_state.head
+        if mode.discontinuity is not None:
+            discontinuities = (*state.tail.discontinuities, mode.discontinuity)
+            updated = replace(updated, tail=replace(state.tail, discontinuities=discontinuities))
+            puts[WITNESSES_KEY] = encode_message((WitnessChange(entry_index, WitnessSet()),))
+        if not replayed.records:
+            puts[WITNESSES_KEY] = encode_message(FIRST_WITNESSES)
+        # A round opens only on a final head, and a release without a log published each revision as final.
+        is_final = head.number <= final_revision or head.number in replayed.final_revisions
+        is_final |= round_state.round_number > head.round_number or not replayed.records
+        is_rewrite = changes is not None and (
+            changes.kept_round_count < stored.ended_round_number or round_state.position <= stored.position
+        )
+        updated = replace(
+            updated,
+            final_revision=head.number - (not is_final),
+            pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms()),
+            witness_version=updated.sequence + 1,
+            rewrite_count=updated.rewrite_count + (is_rewrite and round_state != stored),
+        )
+        current = await self._log.read_logged_records() | puts
+        content = {key: value for key, value in current.items() if replayed.records.get(key) != value}
+        block_size = compute_round_block_size(sum(key.startswith(ledger.MEMBER_PREFIX) for key in current) // 16 * 16)
+        event: EventKind = "epoch_started" if replayed.records else "snapshot"
+        updated, entry_record = self._log.build_append(updated, event, content, block_size)
+        await writer.commit(updated, puts | entry_record, delete_prefixes)
+        logger.info(
+            "pool_resumed",
+            head_revision=head.number,
+            stored_revision=plan.stored_revision,
+            lost_round_count=plan.lost_round_count,
+            is_discontinuity=mode.discontinuity is not None,
+        )
+
+    async def _write_chain(self, writer: _FencedWriter, changes: ChainChanges, settings: PoolSettings) -> RoundState:
+        """Return the new round state. After each write, the stored revisions and results form a valid chain."""
+        stale_rounds = range(changes.stored_round_count, changes.kept_round_count, -1)
+        stale_revisions = range(changes.stored_revision_count - 1, changes.kept_revision_count - 1, -1)
+        await writer.delete_records(format_numbered_key(ledger.RESULT_PREFIX, number) for number in stale_rounds)
+        await writer.delete_records(format_numbered_key(ledger.REVISION_PREFIX, number) for number in stale_revisions)
+        added = changes.chain[changes.kept_revision_count :]
+        await writer.put_records(
+            {format_numbered_key(ledger.REVISION_PREFIX, item.number): encode_message(item) for item in added}
+        )
+        if not changes.lost_rounds:
+            return changes.state
+        pool_id = self._runtime.identity.pool_id
+        report = await build_placeholder_report(self._records, changes, pool_id, settings.config)
+        store_round = partial(store_lost_round, self._records, changes, report)
+        for start in range(0, len(changes.lost_rounds), LOST_ROUNDS_PER_TRANSACTION):
+            numbers = changes.lost_rounds[start : start + LOST_ROUNDS_PER_TRANSACTION]
+            results = await map_concurrently(store_round, numbers, LOST_ROUND_CONCURRENCY)
+            await writer.put_records(
+                {format_numbered_key(ledger.RESULT_PREFIX, item.round_number): encode_message(item) for item in results}
+            )
+        has_record = changes.state.round_number == changes.lost_rounds[-1]
+        return replace(changes.state, record=changes.state.record if has_record else report.record, result=results[-1])
+
+    async def _build_expiry_record(self, changes: ChainChanges) -> dict[str, bytes]:
+        """The lost nodes went on deleting expired rounds from the archive after the backup."""
+        metadata = self._runtime.metadata
+        if not changes.lost_rounds or not (retention_count := int(await metadata.get(BACKUP_RETENTION_KEY) or 0)):
+            return {}
+        expired_round = int(await metadata.get(EXPIRED_ROUND_KEY) or 0)
+        return {EXPIRED_ROUND_KEY: b"%d" % max(expired_round, changes.lost_rounds[-1] - retention_count)}

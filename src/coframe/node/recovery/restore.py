@@ -1,0 +1,42 @@
+"""The log records with which a restored pool starts. From there on a restore is a start from old disks."""
+
+import secrets
+from collections.abc import Iterable
+
+from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
+from coframe.node.recovery.log_state import LOG_STATE_KEY, WITNESSES_KEY, LogState, LogTail
+from coframe.node.recovery.mode import AdoptingLog
+from coframe.node.state.ledger import Ledger
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.members import Member
+from coframe.protocol.pool_log import Epoch, LogSegment, choose_next_epoch
+from coframe.protocol.witnesses import WitnessChange, WitnessSet
+from coframe.storage.metadata import MetadataStore
+
+# Releases before 0.5.0 kept an unfinished recovery under these.
+EARLIER_READ_ONLY_KEY = "read_only"
+EARLIER_RETENTION_KEY = "restore/retention"
+EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
+
+
+def build_restore_records(log: LogSegment | None, head_revision: int, members: Iterable[Member]) -> dict[str, bytes]:
+    """A backup of a release before 0.5.0 has no ``log``. Any one site may then hold a later revision, so all answer."""
+    if log is None:
+        epoch, tail, final_index = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0
+        names = tuple(sorted(member.name for member in members if member.is_active_site))
+        witnesses = WitnessSet(names, 1, len(names)) if names else WitnessSet()
+        records = {WITNESSES_KEY: encode_message((WitnessChange(0, witnesses),))}
+    else:
+        head, (tail, records) = log.head.message, build_entry_records(log.entries)
+        epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
+    return records | {LOG_STATE_KEY: encode_message(LogState(0, AdoptingLog(epoch), tail, final_index, head_revision))}
+
+
+async def continue_earlier_recovery(metadata: MetadataStore) -> None:
+    """A pool that a release before 0.5.0 left read-only continues as a restored one, and not as a current one."""
+    if await metadata.get(EARLIER_READ_ONLY_KEY) is not None:
+        ledger = Ledger(metadata)
+        puts = build_restore_records(None, (await ledger.get_state()).head.number, await ledger.list_members())
+        if (retention := await metadata.get(EARLIER_RETENTION_KEY)) is not None:
+            puts[BACKUP_RETENTION_KEY] = retention
+        await metadata.transact({LOG_STATE_KEY: None}, puts, EARLIER_PREFIXES)

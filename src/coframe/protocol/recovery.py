@@ -1,0 +1,22 @@
+"""What a pool tells its administrator about its witnesses and its recovery."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RECOVERY_STATUS_PATH = "/v1/status/recovery"
+DISCONTINUITY_PATH = "/v1/admin/discontinuity"
+
+
+class RecoveryStatus(Struct, frozen=True):
+    state: Literal["serving", "awaiting_acknowledgments", "recovering"] = "serving"
+    missing_site_count: int = 0  # At least this many of ``pending_sites`` must connect.
+    pending_sites: tuple[str, ...] = ()
+    needs_administrator: bool = False
+    # The remaining fields describe the recovery in progress, or else the newest one.
+    backup_revision: int = 0  # The head of the disks or the backup from which the nodes started.
+    backup_round: int = 0  # The last round that had ended there.
+    head_revision: int = 0
+    weights_revision: int = 0  # The revision whose weights the next round starts from.
+    round_number: int = 0  # The newest round that is known to have opened.
+    lost_round_count: int = 0  # The newest rounds, whose reports only the lost disks had.

@@ -1,0 +1,222 @@
+"""Runs one schedule of recoveries: rounds, outages of all nodes, and then a round that must accept every site."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
+from coframe.node.recovery import finality
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import RefusalError
+from coframe.protocol.members import Member
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import Discontinuity
+from coframe.protocol.recovery import DISCONTINUITY_PATH
+from tests.deterministic.faults import FaultInjector
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.loop import PROCESS, Process
+from tests.deterministic.nodes import SimulatedPool, get_key
+from tests.deterministic.recovery.checker import RecoveryChecker
+from tests.deterministic.recovery.disks import Snapshot, change_disks, start_nodes, stop_nodes, take_snapshot
+from tests.deterministic.recovery.scenario import Absence, Moment, Outage, RecoveryScenario
+from tests.deterministic.recovery.sites import RestartableSite
+from tests.deterministic.sites import SimulatedLogFile, create_client
+from tests.deterministic.world import SITE_HOST, Event, poll_until
+
+MAX_MOMENT_WAIT_S = 5.0
+ABSENCE_S = 5.0
+PROGRESS_TIMEOUT_S = 30.0
+
+
+class RecoverySchedule:
+    def __init__(self, pool: SimulatedPool, scenario: RecoveryScenario) -> None:
+        self._pool, self._world, self._scenario = pool, pool.world, scenario
+        self._checker = RecoveryChecker(pool)
+        self._sites = [RestartableSite(pool, self._checker, f"site{index}") for index in range(len(scenario.behaviors))]
+        self._administrator_log = SimulatedLogFile()
+        self._commands: list[tuple[Process, asyncio.Task]] = []
+        self._snapshot: Snapshot | None = None
+
+    async def run(self) -> None:
+        compacted_size = 0 if self._scenario.has_frequent_snapshots else finality.MIN_COMPACTED_SIZE
+        with replace_attributes([(finality, "MIN_COMPACTED_SIZE", compacted_size)]):
+            self._pool.etcd.before_commit = self._checker.check_commit
+            await self._pool.found_pool([site.name for site in self._sites], None)
+            for site in self._sites:
+                site.start()
+            injector = FaultInjector(self._pool, self._scenario.faults)
+            for index, outage in enumerate(self._scenario.outages):
+                await self._run_outage(outage, self._scenario.outages[index + 1 :])
+            await injector.end_faults()
+            await self._run_final_round()
+
+    async def _wait_for_moment(self, moment: Moment) -> None:
+        events: list[Event] = []
+        reached = asyncio.get_running_loop().create_future()
+
+        def observe_event(event: Event) -> None:
+            if event.name == moment.trigger:
+                events.append(event)
+                if len(events) > moment.skipped_count and not reached.done():
+                    reached.set_result(None)
+
+        self._world.observers.append(observe_event)
+        await asyncio.wait([reached], timeout=MAX_MOMENT_WAIT_S)
+        self._world.observers.remove(observe_event)
+        await asyncio.sleep(moment.delay_s)
+
+    async def _run_outage(self, outage: Outage, later_outages: tuple[Outage, ...]) -> None:
+        by_absence = {
+            absence: [site for site, drawn in zip(self._sites, outage.absences, strict=False) if drawn is absence]
+            for absence in Absence
+        }
+        if outage.snapshot is not None:
+            await self._wait_for_moment(outage.snapshot)
+        if outage.snapshot is not None or self._snapshot is None:
+            self._snapshot = take_snapshot(self._pool)
+            self._world.record_event("snapshot_taken")
+        await self._store_first_appointment()
+        for site in by_absence[Absence.BEFORE]:
+            site.stop()
+        for command in outage.commands:
+            self._start_command(getattr(self, f"_{command}"))
+        await self._wait_for_moment(outage.start)
+
+        self._world.record_event("outage_started", loss=outage.loss, nodes=outage.node_indices)
+        stop_nodes(self._pool)
+        self._stop_commands()
+        for site in by_absence[Absence.AFTER] + by_absence[Absence.FOR_GOOD]:
+            site.stop()
+        if self._scenario.has_faulty_site:
+            self._sites[0].stop()
+            self._sites[0].log_file = SimulatedLogFile()
+        await asyncio.sleep(self._world.random.random())
+        change_disks(self._pool, outage.loss, outage.node_indices, self._snapshot)
+        start_nodes(self._pool)
+        for site in self._sites:
+            if site not in by_absence[Absence.AFTER] + by_absence[Absence.FOR_GOOD]:
+                site.start()
+        if outage.has_administrator:
+            self._start_command(PoolClient.get_member)
+        if not later_outages or later_outages[0].snapshot is not None:
+            await self._finish_recovery(by_absence[Absence.AFTER], by_absence[Absence.FOR_GOOD])
+
+    async def _store_first_appointment(self) -> None:
+        """A snapshot without witnesses is safe only once an administrator's command has seen their appointment."""
+        if self._administrator_log.log.final_index == 0:
+            await self._require_progress(lambda: self._checker.state.final_index, "no entry became final")
+            await self._start_command(PoolClient.get_member)
+
+    async def _finish_recovery(self, late_sites: list[RestartableSite], gone_sites: list[RestartableSite]) -> None:
+        if late_sites or gone_sites:
+            await asyncio.sleep(ABSENCE_S)
+        for site in late_sites:
+            site.start()
+        self._start_command(self._wait_for_service)
+        if gone_sites and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
+            await self._start_command(self._force_discontinuity)
+            await asyncio.sleep(ABSENCE_S * self._world.random.random())
+        for site in gone_sites:
+            site.start()
+        await self._require_progress(lambda: self._checker.state.is_serving, "the pool did not resume")
+        if self._checker.discontinuities:  # The sites that were gone could resume an earlier snapshot.
+            self._snapshot, self._administrator_log.log = None, replace(self._administrator_log.log, final_index=0)
+
+    async def _run_final_round(self) -> None:
+        for site in self._sites:
+            site.start()
+        task = self._start_command(self._admit_all_sites)
+        await self._require_progress(task.done, "the administrator could not reinstate the sites")
+        number = self._checker.round_state.round_number
+        await self._require_progress(
+            lambda: all(site.accepted_round_number > number for site in self._sites),
+            f"no revision after round {number} has accepted each site",
+        )
+
+    async def _require_progress(self, predicate: Callable[[], object], message: str) -> None:
+        if not await poll_until(predicate, PROGRESS_TIMEOUT_S):
+            self._checker.require(False, "progress", f"{message} within {PROGRESS_TIMEOUT_S:g} s")
+            await asyncio.Event().wait()
+
+    # The administrator's commands. Like the real ones, each is a witness while it runs, and stores the log at its end.
+
+    def _start_command(self, operation: Callable[[PoolClient], Awaitable[object]]) -> asyncio.Task:
+        async def run_command() -> None:
+            client = create_client(self._pool, "admin")
+            async with Witness(client, self._administrator_log) as witness:
+                await witness.fetch_current_log()
+                result = await operation(client)
+                discontinuity_count = len(self._checker.discontinuities)
+                await witness.fetch_current_log()
+                if operation == self._revoke and result:
+                    index = witness.log.head.message.index
+                    while witness.log.final_index < index:
+                        await asyncio.sleep(0.1)
+                        await witness.fetch_current_log()
+                    if discontinuity_count == len(self._checker.discontinuities):
+                        self._checker.revoked_names.add(result)
+
+        process = Process("admin", SITE_HOST)
+        self._commands.append((process, task := process.start_task(run_command())))
+        task.add_done_callback(self._check_command)
+        return task
+
+    def _check_command(self, task: asyncio.Task) -> None:
+        if not task.cancelled():
+            self._checker.require(task.exception() is None, "crash", f"a command failed: {task.exception()!r}")
+
+    def _stop_commands(self) -> None:
+        for process, _ in self._commands:
+            process.kill()
+
+    async def _revoke(self, client: PoolClient) -> str:
+        name = self._world.random.choice(self._sites[: len(self._scenario.behaviors)]).name
+        await client.request("POST", "/v1/admin/revocations", object, [name])
+        return name
+
+    async def _enroll(self, client: PoolClient) -> None:
+        self._sites.append(site := RestartableSite(self._pool, self._checker, f"site{len(self._sites)}"))
+        await client.put_members([Member(site.name, public_key=get_key(site.name).public_key)])
+        site.start()
+
+    async def _change_quorum(self, client: PoolClient) -> None:
+        settings = await client.get_settings()
+        config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
+        rounds = replace(config.rounds, quorum=self._world.random.randint(1, len(self._scenario.behaviors)))
+        await client.put_settings(replace(settings, config=await client.put_config(replace(config, rounds=rounds))))
+
+    async def _wait_for_service(self, _: PoolClient) -> None:
+        await poll_until(lambda: self._checker.state.is_serving, float("inf"))
+
+    async def _force_discontinuity(self, client: PoolClient) -> None:
+        count = len(self._checker.discontinuities)
+        while not self._checker.state.is_serving and len(self._checker.discontinuities) == count:
+            discontinuity = await client.request("GET", DISCONTINUITY_PATH, Discontinuity)
+            epoch = replace(discontinuity.epoch, nonce=self._world.random.randbytes(32).hex())
+            with suppress(RefusalError):
+                signed = get_key("pool").sign_message(replace(discontinuity, epoch=epoch))
+                await client.request("POST", DISCONTINUITY_PATH, object, signed)
+            await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S)
+
+    async def _admit_all_sites(self, client: PoolClient) -> None:
+        await self._wait_for_service(client)
+        await poll_until(
+            lambda: all(
+                task.done() or not process.is_alive or process is PROCESS.get() for process, task in self._commands
+            ),
+            ABSENCE_S,
+        )
+        for process, _ in self._commands:
+            if process is not PROCESS.get():
+                process.kill()
+        self._checker.revoked_names.clear()
+        reinstated_round = self._checker.round_state.round_number + 1
+        await client.put_members(
+            [
+                Member(site.name, public_key=get_key(site.name).public_key, reinstated_round=reinstated_round)
+                for site in self._sites
+            ]
+        )
