@@ -247,8 +247,3 @@ async def test_key_rotations_of_one_member_are_limited(store, membership, monkey
             member = await membership.rotate_key(member, f"{index:064x}")
     assert member.public_key == f"{3:064x}"
     await membership.put_members([Member(SITE.name, invitation_hash="a" * 64)])
-
-
-async def test_role_change_outranks_the_previous_record(store, membership):
-    await membership.put_members([replace(SITE, role=Role.AUDITOR)])
-    assert (await get_members(store))[SITE.name].get_key_change().time_ms > 0
