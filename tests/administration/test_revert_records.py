@@ -29,7 +29,7 @@ NO_REVERT = {"is_revert": UNSET, "before_revert": UNSET}
 def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
     """Round 5 reverts to the genesis, 7 to the head, and 8 to revision 2 in vain."""
     definition = create_definition(local_steps=20, quorum=1)
-    gates = replace(remove_gate_limits(definition.config.gates), full_rate_revisions=1, max_halving_count=0)
+    gates = replace(remove_gate_limits(definition.config.gates), max_halving_count=0)
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
     with start_pool(tmp_path_factory.mktemp("revert_records"), definition) as pool:
         pool.add_site("north")

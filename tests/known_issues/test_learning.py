@@ -65,7 +65,6 @@ def test_small_pool_publishes_no_revision_beyond_the_regression_limit(definition
     assert max(measure_small_pool_increases(definition, 16)) <= definition.config.gates.regression_limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without withheld episodes, 8 reverts release the best")
 def test_regression_is_skipped_after_repeated_reverts_without_withheld_episodes(definition):
     _, results = run_regressing_rounds(remove_withheld_episodes(definition), Q16_ONE // 2)
     assert get_largest_published_regression(results) <= definition.config.gates.regression_limit

@@ -39,6 +39,7 @@ from coframe.aggregation.shares import (
     select_shares,
     update_shares,
 )
+from coframe.aggregation.site_votes import count_votes
 from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.audit.scheme import AuditScheme
@@ -206,7 +207,9 @@ class RoundContext:
             )  # A failed audit takes precedence.
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._add_gated_delta(cast(GatedDelta, gated), payload, partial_sum, thread_count)
+        return self._add_gated_delta(
+            cast(GatedDelta, gated), payload, partial_sum, thread_count, commitment.approves_base
+        )
 
     def evaluate_gates(
         self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum | None, thread_count: int = 1
@@ -214,7 +217,9 @@ class RoundContext:
         """Return the verdict that a passed audit would give. If the audit fails, the caller must remove the delta."""
         delta_id = bytes.fromhex(hash_message(commitment))
         try:
-            return self.evaluate_without_audit(payload, partial_sum, delta_id, commitment.participant, thread_count)
+            return self.evaluate_without_audit(
+                payload, partial_sum, delta_id, commitment.participant, thread_count, commitment.approves_base
+            )
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
 
@@ -225,6 +230,7 @@ class RoundContext:
         delta_id: bytes = b"",
         participant: str = "",
         thread_count: int = 1,
+        approves_base: bool | UnsetType = UNSET,
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
         parsed, thread_count = self._parse_payload(payload), self._limit_thread_count(thread_count)
@@ -233,7 +239,7 @@ class RoundContext:
             gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._add_gated_delta(gated, payload, partial_sum, thread_count)
+        return self._add_gated_delta(gated, payload, partial_sum, thread_count, approves_base)
 
     def add_delta(
         self,
@@ -353,7 +359,9 @@ class RoundContext:
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them. May raise ``ChangedInputError``."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        finished = self._get_result_check().validate_revision(applied, self._sum_weights(accepted), thread_count)
+        is_approved = count_votes([entry.approves_base for entry in _list_measurements(accepted)], self.record.quorum)
+        total_weight = self._sum_weights(accepted)
+        finished = self._get_result_check().validate_revision(applied, total_weight, thread_count, is_approved)
         update_effect = self._gates.measure_update_effect(applied.weights, thread_count)
         self._verify_verdict_inputs()
         if self._result_inputs.has_changed():
@@ -464,7 +472,12 @@ class RoundContext:
         return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1
 
     def _add_gated_delta(
-        self, gated: GatedDelta, payload: Bytes, partial_sum: PartialSum | None, thread_count: int
+        self,
+        gated: GatedDelta,
+        payload: Bytes,
+        partial_sum: PartialSum | None,
+        thread_count: int,
+        approves_base: bool | UnsetType,
     ) -> Verdict:
         verdict, layers = gated
         if verdict.refusal or not verdict.measurements:
@@ -472,7 +485,9 @@ class RoundContext:
         checksum = add_contribution(
             self._describe_contribution(layers, verdict.measurements), partial_sum, thread_count
         )
-        verdict = replace(verdict, measurements=replace(verdict.measurements, checksum=checksum))
+        verdict = replace(
+            verdict, measurements=replace(verdict.measurements, checksum=checksum, approves_base=approves_base)
+        )
         self.on_delta_accepted(verdict, payload)
         return verdict
 

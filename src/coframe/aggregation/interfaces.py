@@ -77,7 +77,9 @@ class References(NamedTuple):
 class RevisionCheck(Protocol):
     """The check of one round's result. Thread-safe. It does not retain the weights of its ``References``."""
 
-    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+    def validate_revision(
+        self, applied: AppliedRevision, total_weight: int, thread_count: int, is_base_approved: bool | UnsetType = UNSET
+    ) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
 
     def halve_harmful_update(

@@ -13,10 +13,9 @@ def compute_rate_limit(record: RoundRecord, total_weight: int) -> int:
 
 
 def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: int) -> OuterStep:
+    """The rate does not fall with the pool's age, or an old pool could not adapt; see journal/outer-rate.md."""
     rate_limit = compute_rate_limit(record, total_weight)
-    full_rate = min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16
-    rate = min(full_rate, full_rate * limits.full_rate_revisions // (record.get_base_age() + 1))
-    rate >>= record.get_history().rate_halving_count
+    rate = (min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16) >> record.get_history().rate_halving_count
     if total_weight == 0:  # No delta was accepted.
         return OuterStep(0, 0, limits.update_bits)
     sum_factor = (rate * FULL_WEIGHT << limits.contribution_shift) // total_weight

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -14,7 +14,7 @@ from coframe.aggregation.networks import borrow_network
 from coframe.aggregation.validation import (
     HORIZON,
     Scores,
-    compute_significant_increases,
+    compute_increase_bounds,
     draw_validation_sample,
     measure_network,
     measure_weights,
@@ -24,13 +24,20 @@ from coframe.model.data import Episodes
 from coframe.model.formats import ACTIVATION_BITS
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import Q16_ONE, FrameChange, GateConfig, GateHistory, RoundMetrics
+from coframe.protocol.gate_config import FrameChange, GateConfig, GateHistory, RoundMetrics
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundRecord
 
 MAX_RATE_HALVING_COUNT = 3
-MAX_REVERT_COUNT = 8
 STALE_BEST_REVISION_COUNT = 16
+STALE_EPISODES_ADVICE = (
+    "The validation episodes no longer resemble the sites' logs: most sites prefer revisions that are worse on them. "
+    "Replace them with `coframe pool configure --validation-logs PATH`."
+)
+INCONCLUSIVE_CHECK_ADVICE = (
+    "The check of the result was inconclusive: its error is too wide to exclude a regression beyond "
+    "gates.regression_limit. Give it more recordings with `coframe pool configure --validation-logs PATH`."
+)
 
 
 def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.int16]) -> FrameChange:
@@ -52,39 +59,52 @@ class ResultCheck:
         counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
         self._sample = draw_validation_sample(references.episodes, seed + b"result", *counts)
         self._independent_count = self._count_independent_windows(references.episodes)
-        self._best = measure_weights(self._model, self._sample, references.base_weights)
-        self._base_ratios = self._best.ratios
+        self._base = self._best = measure_weights(self._model, self._sample, references.base_weights)
         if record.best_weights.digest != record.base_weights.digest:
             self._best = measure_weights(self._model, self._sample, references.best_weights)
+        self._base_regression, _ = self._compute_increase_bounds(self._best, self._base)
+        self._episodes_digest = config.validation_digest
 
-    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+    def validate_revision(
+        self, applied: AppliedRevision, total_weight: int, thread_count: int, is_base_approved: bool | UnsetType = UNSET
+    ) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
         weights, update_norm = applied
         with borrow_network(self._model, thread_count) as network:
             network.load(weights)
             embeddings = network.encode(self._assets.probes)
             scores = measure_network(network, self._sample, measures_shuffled=self._model.has_decoder)
-        ratios, increases = scores.ratios, self._compute_increases(scores)
+        is_overruled = is_base_approved is True and self._are_episodes_stale()
+        reference, limit = self._base if is_overruled else self._best, self._limits.regression_limit
+        regression, max_regression = self._compute_increase_bounds(reference, scores)
         squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
         metrics = RoundMetrics(
-            ratios=ratios,
-            base_ratios=self._base_ratios,
-            best_ratios=self._best.ratios,
+            ratios=scores.ratios,
+            base_ratios=self._base.ratios,
+            best_ratios=reference.ratios,
             total_weight=total_weight,
             update_norm=update_norm,
             latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
             to_base=_measure_frame_change(embeddings, self._base_embeddings),
             to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
-            regression=max(increases),
+            regression=regression,
             is_withheld=self._is_withheld or UNSET,
+            base_regression=self._base_regression,
+            is_inconclusive=regression <= limit < max_regression or UNSET,
+            is_base_approved=is_base_approved,
+            stale_episodes=self._episodes_digest if is_overruled else UNSET,
         )
-        skip = self._check_regression(increases)
-        # No site can overfit a revision to withheld episodes, so only a pool without them releases its best one.
-        # Even that pool publishes no regression that is worse than predicting no change.
-        is_useless = skip is not None and max(ratios.one_step, ratios.five_step) >= Q16_ONE
-        if is_best_released(self._record.get_history()) and not self._is_withheld and not is_useless:
-            return FinishedRevision(weights, metrics, None, True)
-        return FinishedRevision(weights, metrics, skip, skip is None and metrics.improves_on_best)
+        if regression <= limit:
+            return FinishedRevision(weights, metrics, None, is_overruled or metrics.improves_on_best)
+        # Every site reads the message, so it gives no figure of the withheld episodes.
+        number = self._record.base_revision if is_overruled else self._record.best_revision
+        message = f"the result is worse than revision {number} by more than gates.regression_limit"
+        return FinishedRevision(weights, metrics, Refusal(Reason.REGRESSION, message), False)
+
+    def _are_episodes_stale(self) -> bool:
+        """Return whether the episodes reject the base, or have rejected an earlier one that the sites approved."""
+        was_stale = self._record.get_history().stale_episodes == self._episodes_digest
+        return was_stale or self._base_regression > self._limits.regression_limit // 4
 
     def halve_harmful_update(
         self,
@@ -101,7 +121,8 @@ class ResultCheck:
         limits, halved = self._limits, update
         for halving_count in range(1, limits.max_halving_count + 1):
             total = finished.metrics.ratios.total
-            if finished.skip is None and total - self._base_ratios.total <= limits.regression_limit // 2:
+            is_harmless = total - self._base.ratios.total <= limits.regression_limit // 2
+            if finished.skip is None and (is_harmless or finished.metrics.stale_episodes):
                 break
             halved = halve_update(halved, len(finished.weights))
             candidate = finish_update(halved)
@@ -122,44 +143,30 @@ class ResultCheck:
         window_count: int = episodes.episode_count * (episodes.action_features.shape[1] - HORIZON + 1)
         return max(1, window_count // self._assets.stem.frame_stride)
 
-    def _compute_increases(self, scores: Scores) -> list[int]:
-        """Return the increases over the best revision. Latent errors of two models cannot be paired."""
+    def _compute_increase_bounds(self, reference: Scores, scores: Scores) -> tuple[int, int]:
+        """Bound the larger increase of the two ratios. Latent errors of two models cannot be paired."""
         if self._model.has_decoder:
-            return compute_significant_increases(self._best, scores, self._independent_count)
-        ratios, best = scores.ratios, self._best.ratios
-        return [ratios.one_step - best.one_step, ratios.five_step - best.five_step]
-
-    def _check_regression(self, increases: list[int]) -> Refusal | None:
-        """Every site reads the message, so it gives no figure of the withheld episodes."""
-        if max(increases) <= self._limits.regression_limit:
-            return None
-        message = f"the result is worse than revision {self._record.best_revision} by more than gates.regression_limit"
-        return Refusal(Reason.REGRESSION, message)
-
-
-def is_best_released(history: GateHistory) -> bool:
-    """Return whether the best revision has lost its status, so that the round's result replaces it.
-
-    A site that knows the validation episodes can overfit one revision to them, which no honest round can then match.
-    """
-    return (history.revert_count or 0) >= MAX_REVERT_COUNT
+            lower_bounds, upper_bounds = compute_increase_bounds(reference, scores, self._independent_count)
+            return max(lower_bounds), max(upper_bounds)
+        after, before = scores.ratios, reference.ratios
+        increase = max(after.one_step - before.one_step, after.five_step - before.five_step)
+        return increase, increase
 
 
 def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
     """Go back to the best revision, at half the rate, before the head is so much worse that rounds are skipped.
 
-    After MAX_REVERT_COUNT reverts, a pool without withheld episodes follows its results until one is no worse.
+    Sites vote on a revision only in the round that starts from it, so a pool whose sites vote waits for that round.
     """
-    count = 0 if metrics.is_withheld else (history.revert_count or 0) + 1
-    if count > MAX_REVERT_COUNT:
-        has_ended = metrics.improves_on_best or count == 2 * MAX_REVERT_COUNT
-        return replace(history, reverts_to_best=False, revert_count=UNSET if has_ended else count)
-    if (metrics.regression or 0) > limits.regression_limit // 2:
-        halving_count = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT) if count < MAX_REVERT_COUNT else 0
-        return replace(history, reverts_to_best=True, rate_halving_count=halving_count, revert_count=count or UNSET)
-    return replace(
-        history,
-        reverts_to_best=False,
-        rate_halving_count=max(0, history.rate_halving_count - metrics.improves_on_best),
-        revert_count=UNSET if metrics.improves_on_best or metrics.is_withheld else history.revert_count,
-    )
+    regression, limit = metrics.regression or 0, limits.regression_limit
+    more_halvings = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT)
+    fewer_halvings = max(0, history.rate_halving_count - 1)
+    history = replace(history, reverts_to_best=False, revert_count=UNSET)
+    if metrics.stale_episodes:
+        halving_count = more_halvings if regression > limit else fewer_halvings
+        return replace(history, rate_halving_count=halving_count, stale_episodes=metrics.stale_episodes)
+    if regression <= limit // 2:
+        return replace(history, rate_halving_count=fewer_halvings) if metrics.improves_on_best else history
+    if metrics.is_base_approved is not UNSET and regression <= limit and (metrics.base_regression or 0) <= limit // 2:
+        return history
+    return replace(history, reverts_to_best=True, rate_halving_count=more_halvings)

@@ -106,21 +106,28 @@ def compute_energy(base: Scores, changed: Scores) -> int:
     return (3 * one_step + five_step) // 4
 
 
-def compute_significant_increases(
+def compute_increase_bounds(
     reference: Scores, changed: Scores, independent_count: int | None = None
-) -> list[int]:
-    """Return the Q16 increase of each ratio, less two standard errors of the paired differences.
+) -> tuple[list[int], list[int]]:
+    """Return the Q16 increase of each ratio less two standard errors of the paired differences, and plus two.
 
     The standard error is that of at most ``independent_count`` rows, however often the sample repeats them.
     """
-    increases = []
+    bounds: tuple[list[int], list[int]] = [], []
     for before, after, divisor in zip(reference.errors, changed.errors, reference.divisors, strict=True):
         differences = np.einsum("ij,ij->i", after - before, after + before, dtype=np.int64).tolist()
         total, row_count = sum(differences), len(differences)
         squared_deviation = sum(value * value for value in differences) - total * total // row_count
         standard_error = math.isqrt(squared_deviation * row_count // min(row_count, independent_count or row_count))
-        increases.append(min(max((total - 2 * standard_error) * Q16_ONE // max(divisor, 1), -MAX_RATIO), MAX_RATIO))
-    return increases
+        for values, margin in zip(bounds, (-2 * standard_error, 2 * standard_error), strict=True):
+            values.append(min(max((total + margin) * Q16_ONE // max(divisor, 1), -MAX_RATIO), MAX_RATIO))
+    return bounds
+
+
+def compute_significant_increases(
+    reference: Scores, changed: Scores, independent_count: int | None = None
+) -> list[int]:
+    return compute_increase_bounds(reference, changed, independent_count)[0]
 
 
 def compute_errors(

@@ -1,12 +1,12 @@
 """The gate limits, and what the gates measure. ``docs/formats/aggregation.md`` specifies the arithmetic."""
 
 import math
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import MAX_INTEGER, Count, Message, PositiveCount
+from coframe.protocol.encoding import MAX_INTEGER, Count, Digest, Message, PositiveCount
 from coframe.protocol.members import MemberName
 from coframe.protocol.site_shares import SiteShares
 
@@ -91,7 +91,7 @@ class GateConfig(Message, frozen=True):
     # Q16. A round with little total weight uses less. At 2, overshoots no longer decay; see journal/outer-step.md.
     outer_rate: Annotated[int, msgspec.Meta(ge=1, le=2 * Q16_ONE)] = Q16_ONE * 3 // 2
     weight_decay: FractionQ16 = Q16_ONE // 48
-    full_rate_revisions: PositiveCount = 16  # The outer rate is scaled by min(1, this / revision number).
+    full_rate_revisions: PositiveCount = 16  # Up to version 4, the outer rate is scaled by min(1, this / age).
     update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # About this many for each weight of the update.
     # False averages unaligned deltas. It gains nothing and exists as the control in plots; see journal/alignment.md.
     is_aligned: bool = True
@@ -136,6 +136,7 @@ class Measurements(Message, frozen=True):
     # Version 5. ``weight`` is the smallest of these two and ``reputation``.
     gate_weight: Weight | UnsetType = UNSET
     steady_weight: Weight | UnsetType = UNSET
+    approves_base: bool | UnsetType = UNSET  # Version 5. That of the commitment.
 
     @property
     def earned_weight(self) -> int:
@@ -196,7 +197,14 @@ class RoundMetrics(Message, frozen=True):
     # Version 2. The larger increase of a ratio over the best revision's, less twice its standard error. Q16.
     regression: SignedQ16 | UnsetType = UNSET
     is_withheld: bool | UnsetType = UNSET  # Version 4. True if the sample is of withheld episodes, and otherwise UNSET.
-    update_effect: UpdateEffect | UnsetType = UNSET  # Version 5.
+    # Version 5 adds the remaining fields.
+    update_effect: UpdateEffect | UnsetType = UNSET
+    base_regression: SignedQ16 | UnsetType = UNSET  # As ``regression``, of the base revision.
+    # The result is published, but an increase of a ratio plus twice its standard error exceeds the regression limit.
+    is_inconclusive: Literal[True] | UnsetType = UNSET
+    is_base_approved: bool | UnsetType = UNSET  # The sites' vote; UNSET if too few voted.
+    # The digest of the validation episodes, if the vote overruled them. The base then stands for the best revision.
+    stale_episodes: Digest | UnsetType = UNSET
     previous_sketch: Sketch | UnsetType = UNSET  # Version 5. Of the record's ``previous_update``, which is public.
 
     @property
@@ -232,11 +240,12 @@ class GateHistory(Message, frozen=True):
     # Q16. The median gain of that round, or 0 if most deltas had none. Then no delta loses weight for lack of gain.
     typical_gain: Count = 1
     medians: GateMedians | UnsetType = UNSET  # Version 3. Of the latest reviewed round.
-    # Version 3. Reverts since the latest new best revision, and then rounds without one. UNSET stands for 0.
+    # Versions 3 and 4. Reverts since the latest new best revision, and then rounds without one. UNSET stands for 0.
     revert_count: PositiveCount | UnsetType = UNSET
     # Version 3. The recent evidence that updates overshoot, which scales a coalition's penalties. UNSET stands for 0.
     instability: Annotated[int, msgspec.Meta(ge=1, le=Q16_ONE)] | UnsetType = UNSET
     effect_limit: EffectLimit | UnsetType = UNSET  # Version 3. Present for some rounds after an oscillation.
+    stale_episodes: Digest | UnsetType = UNSET  # Version 5. The newest ``RoundMetrics.stale_episodes``.
     shares: SiteShares | UnsetType = UNSET  # Version 5. Like ``penalties``, it is absent from the signed record.
 
 

@@ -55,6 +55,11 @@ class PoolConfig(Message, frozen=True):
         return [self.assets] if self.withheld is UNSET else [self.assets, self.withheld]
 
     @property
+    def validation_digest(self) -> str:
+        """Identifies the episodes on which a round's result is checked."""
+        return (self.withheld or self.assets).digest
+
+    @property
     def has_open_deltas(self) -> bool:
         """Whether every member may read other sites' payloads and audit answers."""
         return self.delta_access == "open"

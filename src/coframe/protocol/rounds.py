@@ -119,6 +119,7 @@ class Commitment(HashedMessage, frozen=True):
     payload_size: PositiveCount
     trace_root: Digest
     version: Literal[1] = 1
+    approves_base: bool | UnsetType = UNSET  # In rounds of version 5. The site's vote, or UNSET if it abstains.
 
     @property
     def payload(self) -> BlobRef:

@@ -8,7 +8,8 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.aggregation.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, STALE_EPISODES_ADVICE
+from coframe.formats.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
@@ -260,11 +261,20 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
         if record.round_number - item.round_number > MAX_LATE_ROUND_COUNT
     ]
     is_withheld = report.metrics is not None and report.metrics.is_withheld
-    if is_best_released(record.get_history()) and report.revision is not None and not is_withheld:
+    if (
+        is_best_released(record.get_history())
+        and report.revision is not None
+        and not is_withheld
+        and record.version < 5
+    ):
         notes.append(
             f"{MAX_REVERT_COUNT} reverts gave no better result, so this round's result becomes the best revision. "
             "If it is worse at the sites, use `coframe pool revert`, and `coframe pool configure --validation-logs`."
         )
+    if report.metrics is not None and report.metrics.stale_episodes:
+        notes.append(f"The sites' vote overruled the check of the result. {STALE_EPISODES_ADVICE}")
+    if report.metrics is not None and report.metrics.is_inconclusive:
+        notes.append(INCONCLUSIVE_CHECK_ADVICE)
     if summary.shuffled_after is not None and summary.shuffled_after - (summary.one_step_after or 0) < MIN_ACTION_GAP:
         notes.append(
             "The model ignores its actions: shuffling them hardly raises the error. "

@@ -58,7 +58,12 @@ class TrainingSite:
         delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
         delta -= start_weights
         payload = context.rules.build_payload(config, context.assets, self.frame, start_weights, delta)
-        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
+        vote = self.cast_vote(context)
+        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed), approves_base=vote)
+
+    def cast_vote(self, context: RoundContext) -> bool | UnsetType:
+        """A site without held-out episodes abstains."""
+        return UNSET
 
 
 class SiteResult(NamedTuple):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -55,7 +55,9 @@ class ResultCheck:
         if record.best_weights.digest != record.base_weights.digest:
             self._best = measure_weights(self._model, self._sample, references.best_weights)
 
-    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+    def validate_revision(
+        self, applied: AppliedRevision, total_weight: int, thread_count: int, is_base_approved: bool | UnsetType = UNSET
+    ) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
         weights, update_norm = applied
         with borrow_network(self._model, thread_count) as network:

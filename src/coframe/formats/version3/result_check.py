@@ -1,5 +1,7 @@
 """The check of a round's result in format version 3."""
 
+from msgspec import UNSET, UnsetType
+
 from coframe.aggregation.interfaces import AppliedRevision, FinishedRevision
 from coframe.aggregation.validation import HORIZON
 from coframe.formats.version2.result_check import ResultCheck
@@ -20,7 +22,9 @@ def is_best_released(history: GateHistory) -> bool:
 
 
 class Version3ResultCheck(ResultCheck):
-    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+    def validate_revision(
+        self, applied: AppliedRevision, total_weight: int, thread_count: int, is_base_approved: bool | UnsetType = UNSET
+    ) -> FinishedRevision:
         return self._release_best(super().validate_revision(applied, total_weight, thread_count))
 
     def _release_best(self, finished: FinishedRevision) -> FinishedRevision:

@@ -1,6 +1,6 @@
 """The check of a round's result in format version 4. journal/version4-combining.md has the measured values."""
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PoolAssets
@@ -24,7 +24,9 @@ class Version4ResultCheck(Version3ResultCheck):
         super().__init__(config, assets, record, seed, references)
         self._is_withheld = config.withheld is not UNSET
 
-    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+    def validate_revision(
+        self, applied: AppliedRevision, total_weight: int, thread_count: int, is_base_approved: bool | UnsetType = UNSET
+    ) -> FinishedRevision:
         """No site can overfit a revision to withheld episodes, so only a pool without them releases its best one.
 
         Even that pool publishes no regression that is worse than predicting no change.
