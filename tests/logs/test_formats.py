@@ -230,7 +230,9 @@ def test_worker_processes_give_the_serial_result(tmp_path, monkeypatch):
     reports = []
     for core_count in (1, 2):
         monkeypatch.setattr("coframe.cli.data.count_available_cores", partial(int, core_count))
-        reports.append(inspect_logs(tmp_path, "--action-names", "a,b,c")[0])
+        reports.append(
+            inspect_logs(tmp_path, "--action-names", "a,b,c", "--camera-rename", "cam_high=/camera/image")[0]
+        )
     assert reports[0] == reports[1]
     assert (reports[0]["episode_count"], len(reports[0]["unreadable"])) == (23 + 3, 1)
 

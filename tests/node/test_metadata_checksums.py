@@ -7,6 +7,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+import xxhash
 
 from coframe.node.etcd.log_store import LogStore
 from coframe.node.node_directory import NodeDirectory
@@ -22,7 +23,7 @@ from coframe.storage.metadata.checksums import (
     verify_store,
     verify_value,
 )
-from coframe.storage.metadata.revision_file import get_revision_path
+from coframe.storage.metadata.revision_file import get_revision_path, has_check_request
 from coframe.storage.metadata.sqlite import SqliteStore, create_database, open_database
 from tests.release.vectors import read_vector
 
@@ -112,6 +113,15 @@ async def test_a_damaged_frame_of_the_write_ahead_log_is_detected(backend, path,
                 await store.check_database()
         finally:
             await store.close()
+
+
+async def test_revision_file_of_the_previous_release_still_detects_lost_transactions(backend, path):
+    await backend.transact({}, {"key": b"value"})
+    number = (1000).to_bytes(8, "little")
+    get_revision_path(path).write_bytes(number + xxhash.xxh3_64_digest(number) + b"\x01")
+    assert has_check_request(path)
+    with pytest.raises(IntegrityError, match="1000"):
+        await backend.check_database()
 
 
 async def test_a_damaged_revision_file_stops_nothing(backend, path):

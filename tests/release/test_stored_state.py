@@ -17,6 +17,7 @@ from coframe.replay.verification import replay_bundle
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import SiteStore, read_history
 from coframe.site.work_directory import WorkDirectoryBuilder, get_work_directory
+from coframe.storage.record_file import RecordVersionError, write_record
 from tests.release.stored_pool import REVISION_HASHES, extract_archive
 from tests.release.vectors import read_vector
 from tests.site.user_files import USER_FILE_NAMES, write_user_files
@@ -80,12 +81,12 @@ def test_tensor_files_match_their_vectors(stored_state):
     with pytest.raises(IntegrityError, match=r"version \[2\], expected 1"):
         decode_assets(raise_tensor_version(encode_assets(assets)))
 
-    anchor_path = directory / "frame-anchor.safetensors"
+    anchor_path = directory / "frame-anchor.json"
     weights = np.frombuffer(bundle.read_blob(revision.weights), np.int32)
     align_to_site_frame(directory, config.model, assets, weights)
-    assert hash_tensors(anchor_path.read_bytes()) == read_vector("README", anchor_path.name)
-    anchor_path.write_bytes(raise_tensor_version(anchor_path.read_bytes()))
-    with pytest.raises(IntegrityError, match=r"version \[2\], expected 1"):
+    assert hash_bytes(anchor_path.read_bytes()).encode() == read_vector("README", anchor_path.name)
+    write_record(anchor_path, {}, version=2)
+    with pytest.raises(RecordVersionError, match="version 2, expected 1"):
         align_to_site_frame(directory, config.model, assets, weights)
 
     model_path = directory / "model.safetensors"

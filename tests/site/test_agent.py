@@ -60,7 +60,7 @@ def publish_rotated_revision(pool):
 
 async def test_likely_refusal_is_reported_before_the_upload(pool, site_directory):
     await run_audited_round(pool, site_directory)
-    pool.config = replace(pool.config, gates=GateConfig(residual_limit=1))
+    pool.config = replace(pool.config, gates=replace(pool.config.gates, residual_limit=1))
     pool.open_round()
     agent = start_agent(site_directory)
     await wait_until(lambda: 2 in pool.slots)

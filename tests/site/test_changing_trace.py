@@ -1,6 +1,5 @@
 """A site completes no transcript that fails the audit, although its trace changes or has no checksums."""
 
-import json
 import os
 
 import pytest
@@ -149,14 +148,3 @@ async def test_damaged_round_without_checksums_is_not_answered(pool, site_direct
     with pytest.raises(IntegrityError):
         await resume_audit(site_directory)
     assert not pool.is_audited(1)
-
-
-@pytest.mark.parametrize(("table", "key"), [("policy", "step_draw_count"), ("recipe", "step_size")])
-async def test_manifest_that_changes_before_the_upgrade_is_restored(pool, site_directory, table, key):
-    path = await interrupt_audit_without_checksums(pool, site_directory) / "trace.json"
-    manifest = json.loads(content := path.read_bytes())
-    manifest[table][key] += 1
-    path.write_text(json.dumps(manifest, separators=(",", ":")))
-    await resume_audit(site_directory)
-    pool.verify_audit(1)
-    assert path.read_bytes() == content

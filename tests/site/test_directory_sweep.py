@@ -30,7 +30,7 @@ TRAINING_FILE_NAMES = {
     *AUDIT_FILE_NAMES,
     "site.toml",
     "state.json",
-    "frame-anchor.safetensors",
+    "frame-anchor.json",
     ".coframe-held-out.safetensors",
 }
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
 from coframe.aggregation.validation import HORIZON
+from coframe.alignment.procrustes import solve_procrustes
 from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.data import EpisodeSource
 from coframe.model.formats import ShapeError
@@ -29,6 +30,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
@@ -415,15 +417,10 @@ def test_export_follows_exchanged_column_names(tmp_path, trained_model):
     assert before != after == export_tensors(tmp_path, trained_model, data, rename={"x": "y", "y": "x"})
 
 
-@pytest.mark.parametrize(
-    ("name", "is_legacy"), [(MANIFEST_FILE_NAME, False), (ANCHOR_FILE_NAME, False), (ANCHOR_FILE_NAME, True)]
-)
-def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_path, trained_model, name, is_legacy):
+@pytest.mark.parametrize("name", [MANIFEST_FILE_NAME, ANCHOR_FILE_NAME])
+def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_path, trained_model, name):
     write_named_recording(data := tmp_path / "logs", ["x", "y", "turn"])
     expected, path = export_tensors(tmp_path, trained_model, data), tmp_path / name
-    if is_legacy:  # Up to release 0.3.0, the anchor has no metadata.
-        path.write_bytes(safetensors.numpy.save(safetensors.numpy.load(path.read_bytes())))
-        assert export_tensors(tmp_path, trained_model, data) == expected
     content = path.read_bytes()
     if name == MANIFEST_FILE_NAME:
         (tmp_path / MANIFEST_COPY_FILE_NAME).unlink()
@@ -433,6 +430,24 @@ def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_
             export_tensors(tmp_path, trained_model, data)
     path.unlink()
     assert export_tensors(tmp_path, trained_model, data) == expected
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_anchor_of_an_earlier_release_keeps_the_frame(tmp_path, trained_model, has_checksum):
+    model, weights, assets = trained_model
+    embeddings = embed_probes(model, assets.probes, split_layers(model, initialize_weights(model, 2)))
+    tensors = {"version": np.array([1], np.int32), "probes": assets.probes, "embeddings": embeddings}
+    parts = (f"int16 {list(array.shape)}".encode() + array.tobytes() for array in (assets.probes, embeddings))
+    metadata = {"checksum": derive_bytes("frame anchor", *parts).hex()} if has_checksum else None
+    path, content = tmp_path / site_frame.LEGACY_ANCHOR_FILE_NAME, safetensors.numpy.save(tensors, metadata)
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]) if has_checksum else content[:-1])
+    with pytest.raises(IntegrityError, match=path.name):
+        site_frame.align_to_site_frame(tmp_path, model, assets, weights)
+    path.write_bytes(content)
+    expected = solve_procrustes(embed_probes(model, assets.probes, split_layers(model, weights)), embeddings).rotation
+    for _ in range(2):
+        assert np.array_equal(site_frame.align_to_site_frame(tmp_path, model, assets, weights).rotation, expected)
+        assert not path.exists()
 
 
 async def test_restart_applies_changed_units_to_the_tuned_export_without_a_round(pool, site_directory, tmp_path):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import load_credentials
+from coframe.client.pool_cache import PoolCache, RoundTerms
 from coframe.protocol.errors import IntegrityError
 from coframe.site.agent import SiteAgent
 from coframe.site.client import SiteClient, SiteOptions
@@ -36,8 +37,12 @@ async def read_disclosure(directory):
     [(2, 3, 200, 10), (2, 3, 7, 5), (2, 3, 3, 3), (2, 4, 200, 4), (3, 3, 200, 3)],
 )
 async def test_min_quorum_that_release_0_3_0_wrote_is_corrected_once(
-    pool, site_directory, version, written, quorum, expected
+    pool, site_directory, monkeypatch, version, written, quorum, expected
 ):
+    async def get_next_terms(*_):
+        return RoundTerms(pool.config, pool.records[-1].quorum)
+
+    monkeypatch.setattr(PoolCache, "get_next_terms", get_next_terms)
     (site_directory / LIMITS_FILE_NAME).write_text('{"min_local_steps":100,"min_quorum":3,"version":2}')
     (site_directory / "site.toml").write_text(f"{HEADER}version = {version}\n[disclosure]\nmin_quorum = {written}\n")
     for round_quorum in (quorum, 1, 300):

@@ -266,7 +266,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
         for path in intact_directory.rglob("*")
         if path.is_file() and path.stat().st_size
     )
-    assert len(names) > 20 and {"frame-anchor.safetensors", ".coframe-inputs.json", "model"} <= set(map(str, names))
+    assert len(names) > 20 and {"frame-anchor.json", ".coframe-inputs.json", "model"} <= set(map(str, names))
     for name in names:
         shutil.rmtree(site_directory, ignore_errors=True)
         shutil.copytree(intact_directory, site_directory)

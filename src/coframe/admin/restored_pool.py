@@ -28,9 +28,10 @@ from coframe.admin.restored_blobs import BlobPlacement
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.log_file import LogFile
 from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.node_set_hashes import mark_node_set_absent
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
 from coframe.node.recovery.restore import build_restore_records
-from coframe.node.settings import SETTINGS_FILE_NAME, save_node_set_hashes
+from coframe.node.settings import SETTINGS_FILE_NAME
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
@@ -188,7 +189,7 @@ def restore_pool(
     directories = [NodeDirectory(get_node_directory(output_directory, item.node_index)) for item in all_settings]
     for directory in directories:
         write_initial_records(directory, initial_records)
-        save_node_set_hashes(directory.path)  # A surviving machine's nodes.json then fails its check.
+        mark_node_set_absent(directory.path)  # A surviving machine's nodes.json then fails its check.
     placement.copy_blobs([directory.blobs_directory for directory in directories], on_progress)
     # Last, so that no node of an interrupted restore can start.
     authorities.save(output_directory)

@@ -27,7 +27,6 @@ class RoundTerms(NamedTuple):
 
     config: PoolConfig
     quorum: int
-    is_current: bool = True  # False if only the genesis is known, whose configuration may have been replaced.
 
 
 @dataclass

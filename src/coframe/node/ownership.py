@@ -1,14 +1,13 @@
 """The files that name a volume's node. ``data/``, ``data/etcd/`` and ``data/blobs/`` can each be a volume."""
 
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Literal
 
 from coframe.node.node_directory import NodeDirectory
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, hash_bytes
+from coframe.protocol.encoding import Count, Digest, Message, hash_bytes
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
-from coframe.storage.record_file import CorruptFileError, read_record, write_record
+from coframe.storage.record_file import CorruptFileError, create_plain_decoder, read_record, write_record
 
 OWNER_FILE_NAME = "owner.json"
 OWNER_COPY_FILE_NAME = "owner-copy.json"  # No release before 0.5.0 wrote it.
@@ -36,7 +35,7 @@ def build_owner(directory: NodeDirectory, node_index: int) -> DiskOwner:
 def read_owner(path: Path) -> DiskOwner | None:
     """Return None if the file is absent or damaged."""
     with suppress(FileNotFoundError, CorruptFileError):
-        return read_record(path, DiskOwner, decode_legacy=partial(decode_message, message_type=DiskOwner))
+        return read_record(path, DiskOwner, decode_legacy=create_plain_decoder(DiskOwner))
     return None
 
 

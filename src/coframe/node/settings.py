@@ -1,21 +1,19 @@
 """``node.toml``: the settings of one node, which its operator may edit."""
 
-import json
-import re
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
+import tomli_w
 from msgspec.structs import replace
 
 from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.config_files import load_config
-from coframe.protocol.encoding import Count, Message, encode_message, hash_bytes
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.encoding import Count, Message
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url, is_valid_host
 from coframe.storage.blobs.options import StorageOptions
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.record_file import create_plain_decoder, read_record, write_record
 
 SETTINGS_FILE_NAME = "node.toml"
 NODE_SET_FILE_NAME = "nodes.json"
@@ -139,57 +137,14 @@ def read_settings_file(node_directory: Path) -> NodeSettings:
 def read_node_set(node_directory: Path) -> NodeSet:
     """Return the newest node set that the node has seen."""
     try:
-        return read_message_file(node_directory / NODE_SET_FILE_NAME, NodeSet)
+        return read_record(node_directory / NODE_SET_FILE_NAME, NodeSet, decode_legacy=create_plain_decoder(NodeSet))
     except FileNotFoundError:
         return NodeSet.build_initial(read_settings_file(node_directory).nodes)
 
 
-def _hash_node_set_file(node_directory: Path) -> str:
-    """An absent file counts as empty."""
-    path = node_directory / NODE_SET_FILE_NAME
-    return hash_bytes(path.read_bytes() if path.exists() else b"")
-
-
-def save_node_set_hashes(node_directory: Path, next_node_set: NodeSet | None = None) -> None:
-    """Declare the current ``nodes.json`` intact, and ``next_node_set`` too, since a crash may leave either."""
-    lines = [_hash_node_set_file(node_directory)]
-    if next_node_set is not None:
-        lines.append(hash_bytes(encode_message(next_node_set)))
-    lines.append(f"generation {next_node_set.generation if next_node_set else 0}\n")
-    write_file_atomically(node_directory / NODE_SET_HASHES_FILE_NAME, "\n".join(lines).encode(), PRIVATE_FILE_MODE)
-
-
-def is_node_set_file_intact(node_directory: Path) -> bool:
-    """Releases before 0.4.0 wrote no hashes. No process may be saving a node set."""
-    path = node_directory / NODE_SET_HASHES_FILE_NAME
-    if not path.exists() or not (node_directory / NODE_SET_FILE_NAME).exists():
-        return True
-    return _hash_node_set_file(node_directory).encode() in path.read_bytes()
-
-
-def recover_node_set(node_directory: Path) -> NodeSet | None:
-    """Return an intact node set for a ``nodes.json`` with a higher generation than ``nodes.hashes``, or else None.
-
-    A release before 0.4.0 ignores ``nodes.hashes``. If another field differs too, it has saved the file, since damage
-    to one field never has both effects. If only the generation differs, it has cancelled a change, or that field is
-    damaged. The hashed generation is then right or outdated, and the node adopts a later one from the metadata.
-    """
-    hashes = (node_directory / NODE_SET_HASHES_FILE_NAME).read_bytes()
-    try:
-        node_set = read_node_set(node_directory)
-    except IntegrityError:
-        return None
-    match = re.search(rb"^generation (\d{1,16})$", hashes, re.MULTILINE)
-    if match is None or node_set.generation <= int(match[1]):
-        return None
-    # A crash may have left the content of any generation before the recorded one.
-    candidates = (replace(node_set, generation=number) for number in range(int(match[1]), -1, -1))
-    return next((item for item in candidates if hash_bytes(encode_message(item)).encode() in hashes), node_set)
-
-
 def save_node_set(node_directory: Path, node_set: NodeSet) -> None:
-    save_node_set_hashes(node_directory, node_set)
-    write_file_atomically(node_directory / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
+    write_record(node_directory / NODE_SET_FILE_NAME, node_set)
+    (node_directory / NODE_SET_HASHES_FILE_NAME).unlink(missing_ok=True)
 
 
 def is_listed(settings: NodeSettings, nodes: tuple[NodeAddress, ...]) -> bool:
@@ -212,20 +167,12 @@ def load_settings(node_directory: Path) -> NodeSettings:
 
 
 def save_settings(node_directory: Path, settings: NodeSettings) -> None:
-    text = "".join(_format_toml_table(msgspec.to_builtins(settings, enc_hook=str), ""))
+    text = tomli_w.dumps(_omit_null_values(msgspec.to_builtins(settings, enc_hook=str)))
     write_file_atomically(node_directory / SETTINGS_FILE_NAME, text.encode(), PRIVATE_FILE_MODE)
 
 
-def _format_toml_table(table: dict[str, Any], prefix: str) -> Iterator[str]:
-    subtables: list[tuple[str, str, dict[str, Any]]] = []
-    for key, value in table.items():
-        if isinstance(value, dict):
-            subtables.append((f"[{prefix}{key}]", key, value))
-        elif isinstance(value, list | tuple) and value and isinstance(value[0], dict):
-            subtables += [(f"[[{prefix}{key}]]", key, item) for item in value]
-        elif value is not None:
-            name = key if key.isidentifier() and key.isascii() else json.dumps(key, ensure_ascii=False)
-            yield f"{name} = {json.dumps(value, ensure_ascii=False)}\n"
-    for header, key, subtable in subtables:
-        yield f"\n{header}\n"
-        yield from _format_toml_table(subtable, f"{prefix}{key}.")
+def _omit_null_values(value: Any) -> Any:
+    """TOML has no null."""
+    if isinstance(value, dict):
+        return {key: _omit_null_values(item) for key, item in value.items() if item is not None}
+    return list(map(_omit_null_values, value)) if isinstance(value, list | tuple) else value

@@ -1,7 +1,7 @@
 """Decides from a node's files whether it may start, and what it must write first. A refusal changes no file."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coframe.node.etcd.write_ahead_log import WAL_PATH
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.node_set_hashes import check_node_set
 from coframe.node.ownership import (
     OWNER_COPY_FILE_NAME,
     OWNER_FILE_NAME,
@@ -20,14 +21,11 @@ from coframe.node.ownership import (
 from coframe.node.settings import (
     NODE_SET_FILE_NAME,
     NODE_SET_HASHES_FILE_NAME,
-    is_node_set_file_intact,
     read_node_set,
-    recover_node_set,
     save_node_set,
 )
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.blobs.directory import PIECES_DIRECTORY_NAME
@@ -113,8 +111,7 @@ def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
         directory.etcd_directory: has_log,
         directory.blobs_directory: has_genesis,
     }
-    is_intact = is_node_set_file_intact(directory.path)
-    has_node_set = (directory.path / NODE_SET_FILE_NAME).exists()
+    is_intact, recovered_node_set = check_node_set(directory.path)
     return DiskState(
         directory,
         owner,
@@ -126,8 +123,8 @@ def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
         has_metadata=has_database or has_log,
         has_initial_records=directory.initial_records_path.exists(),
         is_node_set_intact=is_intact,
-        recovered_node_set=None if is_intact else recover_node_set(directory.path),
-        has_unhashed_node_set=has_node_set and not (directory.path / NODE_SET_HASHES_FILE_NAME).exists(),
+        recovered_node_set=recovered_node_set,
+        has_unhashed_node_set=bool(recovered_node_set) and not (directory.path / NODE_SET_HASHES_FILE_NAME).exists(),
         has_unused_database=has_unused_database,
         has_legacy_records=(directory.path / LEGACY_RECORDS_NAME).exists(),
         has_served_marker=_has_served_marker(directory, owner),
@@ -169,16 +166,15 @@ def choose_start_action(state: DiskState) -> StartAction:
     is_restored = not state.has_metadata and (state.has_initial_records or state.has_legacy_records)
     if not state.is_node_set_intact and not is_restored and state.recovered_node_set is None:
         return StartAction(
-            f"{state.directory.path / NODE_SET_FILE_NAME} does not match {NODE_SET_HASHES_FILE_NAME}, so one of them "
-            f"is damaged; copy both from another node, or delete {NODE_SET_HASHES_FILE_NAME} if you have replaced "
-            f"{NODE_SET_FILE_NAME} yourself"
+            f"{state.directory.path / NODE_SET_FILE_NAME} is damaged; copy it from another node, and delete "
+            f"{NODE_SET_HASHES_FILE_NAME} if that exists"
         )
     return StartAction(
         unclaimed_volumes=[volume.path for volume in state.volumes if None in (volume.owner, volume.owner_copy)],
         imports_legacy_records=is_restored and state.has_legacy_records,
         # A surviving machine's file. The restored pool starts from the nodes in node.toml.
         discards_node_set=is_restored and not state.is_node_set_intact,
-        recovered_node_set=None if is_restored else state.recovered_node_set,
+        recovered_node_set=None if is_restored and not state.is_node_set_intact else state.recovered_node_set,
     )
 
 
@@ -187,11 +183,11 @@ def _repair_node_set(directory: NodeDirectory, action: StartAction) -> None:
     if action.discards_node_set:
         path.rename(path.with_name(f"{NODE_SET_FILE_NAME}.before-restore"))
         fsync_directory(directory.path)
-    elif node_set is not None and node_set != read_node_set(directory.path):
-        # Not ``save_node_set``: it would declare the unconfirmed generation intact until its second write.
-        write_file_atomically(path, encode_message(node_set), PRIVATE_FILE_MODE)
-    elif node_set is not None:
-        with suppress(OSError):  # On a full disk the node still starts.
+    if node_set is None:
+        (directory.path / NODE_SET_HASHES_FILE_NAME).unlink(missing_ok=True)
+    else:
+        # On a full disk the node still starts, if it reads the same node set.
+        with suppress(OSError) if node_set == read_node_set(directory.path) else nullcontext():
             save_node_set(directory.path, node_set)
 
 

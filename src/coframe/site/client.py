@@ -363,8 +363,7 @@ class SiteClient(PoolFollower):
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)
-        config = await self.options.cache.get_config(self.pool, pending.record.message.config)
-        await asyncio.to_thread(self.contributor.restore_files, directory, config)
+        await asyncio.to_thread(self.contributor.restore_files, directory)
         payload = await asyncio.to_thread(load_payload, directory, commitment.payload)
         challenge_key = _require_challenge_key(pending.record.message)
         return PreparedSubmission(

@@ -102,7 +102,7 @@ class Contributor:
     def protect_files(self, directory: Path) -> None:
         """Store what ``restore_files`` needs, once ``directory`` holds the trace and the payload."""
 
-    def restore_files(self, directory: Path, config: PoolConfig) -> None:
+    def restore_files(self, directory: Path) -> None:
         """Restore a damaged payload or manifest of a round with ``config``. May raise ``IntegrityError``."""
 
     def create_prover(self, directory: Path) -> AuditResponder:

@@ -74,7 +74,7 @@ LIMIT_FLOORS = {"min_local_steps": PinnedLimits().min_local_steps, "min_quorum":
 def pin_limits(pins: LimitPins, terms: RoundTerms) -> LimitPins:
     """Lower the default limits to ``terms``, unless they are pinned.
 
-    A ``min_quorum`` that was pinned without a round's quorum is corrected once, and only upward.
+    A ``min_quorum`` that a release up to 0.3.0 pinned without a round's quorum is corrected once, and only upward.
     """
     limits, defaults, quorum = pins.limits, PinnedLimits(), terms.quorum
     if limits is None:
@@ -82,7 +82,7 @@ def pin_limits(pins: LimitPins, terms: RoundTerms) -> LimitPins:
         limits = PinnedLimits(min(defaults.min_local_steps, local_steps), min(defaults.min_quorum, quorum))
     else:
         quorum = max(limits.min_quorum, terms.config.rounds.quorum, quorum - _CORRECTION_MARGIN)
-    return LimitPins(limits, pins.confirmed_quorum or (min(defaults.min_quorum, quorum) if terms.is_current else 0))
+    return LimitPins(limits, pins.confirmed_quorum or min(defaults.min_quorum, quorum))
 
 
 def select_stricter_limit(key: str, first: Limit, second: Limit) -> Limit:

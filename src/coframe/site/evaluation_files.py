@@ -2,16 +2,15 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Literal, TypeVar
 
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, Message, decode_message
+from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
 from coframe.protocol.errors import IntegrityError
-from coframe.storage.record_file import read_record, write_record
+from coframe.storage.record_file import create_plain_decoder, read_record, write_record
 
 
 class ScoreHistory(Message, frozen=True):
@@ -33,7 +32,7 @@ class StoredRotation(Message, frozen=True):
     sample_hash: Digest  # Of the held-out sample at that fit.
     rows: tuple[tuple[int, ...], ...] | None  # The Q16 action map, or None if no map helps.
     version: Literal[1, 2] = 1
-    checksum: Digest | UnsetType = UNSET  # From version 2. Covers ``rows`` and the log options that they depend on.
+    checksum: Digest | UnsetType = UNSET  # From version 2. Binds ``rows`` to the log options that they depend on.
     episode_keys: tuple[str, ...] | UnsetType = UNSET  # The version keys of some training episodes, in hexadecimal.
 
 
@@ -51,8 +50,9 @@ Record = TypeVar("Record", ScoreHistory, StoredRotation, LeftOutReport)
 
 def load_record(directory: Path, record_type: type[Record]) -> Record | None:
     with suppress(FileNotFoundError, IntegrityError):
-        decode_legacy = partial(decode_message, message_type=record_type)
-        return read_record(directory / FILE_NAMES[record_type], record_type, decode_legacy=decode_legacy)
+        return read_record(
+            directory / FILE_NAMES[record_type], record_type, decode_legacy=create_plain_decoder(record_type)
+        )
     return None
 
 

@@ -27,7 +27,7 @@ from coframe.site.action_rotation import map_transitions
 from coframe.site.advice import get_advice
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.local_gates import predict_refusal
-from coframe.site.payload_file import PAYLOAD_FILE_NAME, load_payload
+from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
@@ -37,13 +37,12 @@ from coframe.site.trace_checksums import (
     FileVersion,
     find_changed_file,
     read_file_versions,
-    restore_manifest,
     restore_trace,
     save_trace_checksums,
 )
 
 MAX_ANSWER_ATTEMPT_COUNT = 3
-# A prover with a memory trace opens only these files, besides the seeds.
+# A prover with a memory trace opens only these files.
 _MEMORY_PROVER_FILE_NAMES = ("trace.json", "start_weights.bin", "step_roots.bin", "delta.bin")
 
 logger = structlog.get_logger()
@@ -122,11 +121,7 @@ class _PrioritizedResponder:
         model, recipe, shape = manifest.model, manifest.recipe, (get_parameter_count(manifest.model),)
         round_format = get_round_format(manifest.version)
         start_layers = split_layers(model, files.map_array("start_weights", np.int32, shape))
-        if "delta.bin" in self.file_versions:
-            delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, shape)
-        else:  # In a round of a release up to 0.3.0, only the payload has a checksum.
-            payload = load_payload(self.directory, commitment.payload)
-            delta = round_format.combining.parse_payload(model, payload, recipe).delta
+        delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, shape)
         claim = start_layers, delta, commitment.trace_root, bytes.fromhex(manifest.context)
         round_format.audit.verify_transcript(model, recipe, manifest.policy, *claim, seeds, answers)
 
@@ -183,8 +178,7 @@ class LogContributor(Contributor):
         with self._suspend_background():
             save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
 
-    def restore_files(self, directory: Path, config: PoolConfig) -> None:
-        restore_manifest(directory, config)
+    def restore_files(self, directory: Path) -> None:
         restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)
 
     def create_prover(self, directory: Path) -> AuditResponder:

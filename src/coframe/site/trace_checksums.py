@@ -10,19 +10,17 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import combinations
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import structlog
 from blake3 import blake3
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.audit.trace_directory import TraceDirectory
-from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
+from coframe.protocol.encoding import Count, Digest, Message, hash_bytes
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.pool_config import PoolConfig
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.record_file import read_record, write_record
 
 CHECKSUMS_FILE_NAMES = ("checksums.json", "checksums-copy.json")
 PARITY_FILE_NAME = "parity.bin"
@@ -45,16 +43,6 @@ class _Segment(Message, frozen=True):
     offset: Count
     size: Count
     digest: Digest
-
-
-class _ChecksumsFile(Message, frozen=True):
-    segments: tuple[_Segment, ...]  # In the order of their offsets within each file.
-    checksum: Digest
-    version: Literal[1] = 1
-
-
-def _hash_segments(segments: Iterable[_Segment]) -> str:
-    return hash_bytes(b"".join(map(encode_message, segments)))
 
 
 def _hash_range(path: Path, offset: int, size: int, thread_count: int, parity: NDArray[np.uint8] | None = None) -> str:
@@ -88,9 +76,8 @@ def save_trace_checksums(directory: Path, thread_count: int, max_disk_size: int)
             size = min(segment_size, file_size - offset)
             digest = _hash_range(directory / name, offset, size, thread_count, parity)
             segments.append(_Segment(name, offset, size, digest))
-    content = encode_message(_ChecksumsFile(tuple(segments), _hash_segments(segments)))
-    for name in CHECKSUMS_FILE_NAMES:
-        write_file_atomically(directory / name, content, PRIVATE_FILE_MODE)
+    path, copy_path = (directory / name for name in CHECKSUMS_FILE_NAMES)
+    write_record(path, segments, copy_path=copy_path)
     # The site also holds the base weights and the best weights, of which each fits in one segment.
     if sum(sizes.values()) + 3 * segment_size <= max_disk_size:
         with suppress(OSError):
@@ -99,19 +86,12 @@ def save_trace_checksums(directory: Path, thread_count: int, max_disk_size: int)
 
 
 def _load_segments(directory: Path) -> tuple[_Segment, ...]:
-    paths = [path for name in CHECKSUMS_FILE_NAMES if (path := directory / name).exists()]
-    for path in paths:
-        try:
-            file = read_message_file(path, _ChecksumsFile)
-            if file.checksum == _hash_segments(file.segments):
-                return file.segments
-        except IntegrityError:
-            continue
-        except OSError as error:
-            _raise_unless_damage(error)
-    if paths:
-        raise IntegrityError(f"{paths[0]} is damaged and has no intact copy, so the site does not answer the audit")
-    return ()  # Releases up to 0.3.0 wrote none.
+    """Return the segments in the order of their offsets within each file. A sample's directory has none."""
+    path, copy_path = (directory / name for name in CHECKSUMS_FILE_NAMES)
+    with suppress(FileNotFoundError):
+        remedy = "it has no intact copy, so the site does not answer the audit"
+        return read_record(path, tuple[_Segment, ...], copy_path=copy_path, remedy=remedy)
+    return ()
 
 
 def _is_intact(directory: Path, segment: _Segment, thread_count: int) -> bool:
@@ -188,24 +168,6 @@ def restore_trace(directory: Path, thread_count: int, is_needed: Callable[[str],
             if (directory / name).stat().st_size > size:
                 os.truncate(directory / name, size)
     return has_step_records
-
-
-def restore_manifest(directory: Path, config: PoolConfig) -> None:
-    """Restore the parameters in a manifest without a checksum, as releases up to 0.3.0 wrote it, from ``config``.
-
-    The prover and the site's verifier both read them there, whereas the pool and the site's limits use ``config``.
-    """
-    if _load_segments(directory):
-        return
-    try:
-        manifest = TraceDirectory(directory).load_manifest()
-    except IntegrityError:
-        return  # The prover reports it.
-    policy = config.audit
-    expected = replace(manifest, model=config.model, recipe=config.recipe, policy=policy, version=policy.version)
-    if manifest != expected:
-        write_file_atomically(path := directory / "trace.json", encode_message(expected), PRIVATE_FILE_MODE)
-        logger.warning("a damaged manifest was restored from the round's configuration", path=str(path))
 
 
 def read_file_versions(directory: Path, is_needed: Callable[[str], bool]) -> dict[str, FileVersion]:

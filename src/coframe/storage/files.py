@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,7 +16,7 @@ from coframe.protocol.errors import IntegrityError, RefusalError
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 FSYNC_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
-LOCK_POLL_INTERVAL_S = 0.01
+LOCK_POLL_INTERVAL_S = 0.001
 
 T = TypeVar("T")
 
@@ -79,24 +79,27 @@ def fsync_files(paths: Collection[Path]) -> None:
         list(executor.map(fsync_directory, {path.parent for path in paths}))
 
 
-@contextmanager
-def lock_file(path: Path, timeout_s: float | None = None, is_shared: bool = False) -> Iterator[None]:
-    """Hold an ``flock`` of the directory or file ``path``, and create the file if it is missing.
-
-    Raises ``TimeoutError`` if another holder keeps the lock for ``timeout_s``. None waits indefinitely.
-    """
-    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
+def lock_descriptor(descriptor: int, path: Path, timeout_s: float | None = None, is_shared: bool = False) -> None:
+    """Take an ``flock`` of the open ``path``. Raises ``TimeoutError`` after ``timeout_s``; None waits indefinitely."""
     operation = (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if timeout_s is None else fcntl.LOCK_NB)
     deadline = time.monotonic() + (timeout_s or 0)
+    while True:
+        with suppress(BlockingIOError):
+            return fcntl.flock(descriptor, operation)
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"another process has locked {path} for {timeout_s:g} s")
+        time.sleep(LOCK_POLL_INTERVAL_S)
+
+
+@contextmanager
+def lock_file(path: Path, timeout_s: float | None = None, is_shared: bool = False) -> Iterator[None]:
+    """Hold ``lock_descriptor``'s lock of the directory or file ``path``, and create the file if it is missing.
+
+    Only a file's lock reaches other machines over NFS.
+    """
+    descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
     try:
-        while True:
-            try:
-                fcntl.flock(descriptor, operation)
-                break
-            except BlockingIOError:
-                if time.monotonic() >= deadline:
-                    raise TimeoutError(f"another process holds the lock of {path}") from None
-                time.sleep(LOCK_POLL_INTERVAL_S)
+        lock_descriptor(descriptor, path, timeout_s, is_shared)
         yield
     finally:
         os.close(descriptor)

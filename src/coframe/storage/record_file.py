@@ -2,6 +2,7 @@
 
 import errno
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -40,6 +41,11 @@ class _Envelope(Message, frozen=True):
     record_version: int
 
 
+def create_plain_decoder(message_type: type[T]) -> Decoder[T]:
+    """Return a ``decode_legacy`` for a file that held the payload alone."""
+    return partial(decode_message, message_type=message_type)
+
+
 def _compute_checksum(payload: bytes, version: int) -> str:
     return derive_bytes("record", str(version).encode(), payload).hex()
 
@@ -50,12 +56,17 @@ def encode_record(payload: object, version: int = 1) -> bytes:
     return encode_message(_Envelope(msgspec.Raw(content), _compute_checksum(content, version), version))
 
 
+def is_record(data: bytes) -> bool:
+    """Return whether ``data`` has an envelope, which may be corrupt."""
+    return any(key in data for key in _ENVELOPE_KEYS)
+
+
 def decode_record(
     path: Path, data: bytes, payload_type: type[T], version: int = 1, decode_legacy: Decoder[T] | None = None
 ) -> T:
     """Return the payload of ``data``, which was read from ``path``. ``read_record`` describes the errors."""
     try:
-        if decode_legacy is not None and not any(key in data for key in _ENVELOPE_KEYS):
+        if decode_legacy is not None and not is_record(data):
             return decode_legacy(data)
         envelope = msgspec.json.decode(data, type=_Envelope)
         content = bytes(envelope.content)

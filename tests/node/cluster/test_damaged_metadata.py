@@ -1,7 +1,6 @@
 """One node's metadata is damaged or old, and no other node's becomes so."""
 
 import asyncio
-import json
 import shutil
 import subprocess
 
@@ -15,10 +14,11 @@ from coframe.node.etcd.rejoin import fetch_cluster_id, list_members
 from coframe.node.etcd.supervisor_calls import LogSummary
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH, read_log
 from coframe.node.node_directory import NodeDirectory
-from coframe.protocol.encoding import encode_message
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.storage.metadata.checksums import STAGE_KEY, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
+from coframe.storage.record_file import read_record, write_record
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_database import damage_database
 from tests.node.cluster.test_damaged_log import NODE_SETTINGS, SEGMENT_PATHS, SNAPSHOT_FILE_PATH, write_log
@@ -135,7 +135,7 @@ async def test_a_recovery_does_not_start_from_the_damaged_node(pool_path, damage
             forge_value(cluster, 0)
         else:
             path = cluster.get_node_directory(0).etcd_previous_directory / EPOCH_FILE_NAME
-            path.write_bytes(encode_message(EpochFile(json.loads(path.read_bytes())["epoch"] + 2)))
+            write_record(path, EpochFile(read_record(path, EpochFile).epoch + 2))
         cluster.start()
         assert await read_everywhere(cluster, "key") == {VALUE}
 
@@ -184,12 +184,15 @@ def make_unreadable(path) -> None:
     path.symlink_to("/proc/self/mem")  # A read at offset 0 fails with EIO.
 
 
-async def test_no_changed_bit_of_an_epoch_file_changes_the_rank_of_a_log(tmp_path):
+@pytest.mark.parametrize("is_legacy", [False, True])
+async def test_no_changed_bit_of_an_epoch_file_changes_the_rank_of_a_log(tmp_path, is_legacy):
     directory = NodeDirectory(tmp_path)
     logs = LogStore(directory, NODE_SETTINGS)
     logs.start_log(None, EpochFile(1))
     write_log(directory.etcd_state_directory)
     content = (path := directory.etcd_state_directory / EPOCH_FILE_NAME).read_bytes()
+    if is_legacy:  # The form of release 0.4.0.
+        path.write_bytes(content := encode_message(EpochFile(1, checksum=hash_message(EpochFile(1)))))
     assert (await logs.find_best_log()).epoch == 1
     for bit in range(8 * len(content)):
         path.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))

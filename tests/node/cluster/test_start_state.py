@@ -11,20 +11,21 @@ from coframe.admin.key_rotation import rotate_certificates
 from coframe.admin.pool_directory import claim_blob_directory, create_pool
 from coframe.node import certificates
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.node_set_hashes import mark_node_set_absent
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import (
     NODE_SET_FILE_NAME,
     NODE_SET_HASHES_FILE_NAME,
     read_node_set,
     save_node_set,
-    save_node_set_hashes,
 )
 from coframe.node.startup import prepare_node_directory
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.node.state.node_set import swap_node_set
-from coframe.protocol.encoding import encode_message
+from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet
+from coframe.storage.record_file import read_record
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_foreign_disks import check_start_refusal, record_first_start
 
@@ -41,7 +42,7 @@ def copy_as_restored(directory: NodeDirectory) -> NodeDirectory:
     restored = NodeDirectory(shutil.copytree(directory.path, directory.path.with_name("restored-0"), ignore=ignore))
     restored.secrets_path.write_bytes(encode_message(replace(restored.load_secrets(), peer_token="2" * 64)))
     write_initial_records(restored, InitialRecords({"saved": "restored"}))
-    save_node_set_hashes(restored.path)
+    mark_node_set_absent(restored.path)
     claim_blob_directory(restored, 0)
     return restored
 
@@ -60,34 +61,54 @@ def test_a_restored_node_ignores_the_node_set_of_a_surviving_machine(directory):
     assert read_node_set(directory.path).generation == 0
 
 
-def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
-    save_node_set(directory.path, node_set := replace(read_node_set(directory.path), generation=1))
+def write_legacy_node_set(path, node_set: NodeSet, *hashed: NodeSet) -> None:
+    """Write the form of release 0.4.0, whose hashes are those of the file before and after its last write."""
+    (path / NODE_SET_FILE_NAME).write_bytes(encode_message(node_set))
+    lines = [*(hash_bytes(encode_message(item)) for item in hashed), f"generation {hashed[-1].generation}\n"]
+    (path / NODE_SET_HASHES_FILE_NAME).write_text("\n".join(lines))
+
+
+def test_a_damaged_node_set_is_refused(directory):
+    save_node_set(directory.path, replace(read_node_set(directory.path), generation=1))
     prepare_node_directory(directory, 0)
-    save_node_set_hashes(directory.path, replace(node_set, generation=2))
-    prepare_node_directory(directory, 0)
-    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=5)))
-    prepare_node_directory(directory, 0)
-    assert read_node_set(directory.path) == replace(node_set, generation=2)
-    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=0)))
+    path = directory.path / NODE_SET_FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b'"generation":1', b'"generation":5'))
     with pytest.raises(CoframeError, match="is damaged"):
         prepare_node_directory(directory, 0)
 
 
-@pytest.mark.parametrize("hashed_generation", [0, 1])
-def test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted(directory, hashed_generation):
-    node_set, path = read_node_set(directory.path), directory.path / NODE_SET_FILE_NAME
-    save_node_set_hashes(directory.path)  # As after `pool restore`.
-    if hashed_generation:  # As after `pool add-node`.
-        save_node_set(directory.path, replace(node_set, generation=hashed_generation))
-    path.write_bytes(encode_message(later := replace(node_set, generation=3, worker_generation=3)))
-    prepare_node_directory(directory, 0)
-    assert read_node_set(directory.path) == later
-    path.write_bytes(encode_message(replace(later, generation=7)))
-    prepare_node_directory(directory, 0)
-    assert read_node_set(directory.path) == later
-    path.write_bytes(encode_message(replace(later, worker_generation=7)))
-    with pytest.raises(CoframeError, match="is damaged"):
+@pytest.mark.parametrize(
+    ("changes", "expected_generation"),
+    [
+        ({"generation": 1}, 1),  # An interrupted write.
+        ({"generation": 2}, 2),
+        ({"generation": 5}, 2),  # A corrupt generation, or a change that release 0.3.0 cancelled.
+        ({"generation": 3, "worker_generation": 3}, 3),  # Release 0.3.0 wrote no hashes.
+        ({"generation": 0}, None),
+        ({"generation": 2, "worker_generation": 7}, None),
+    ],
+)
+def test_the_node_set_of_an_earlier_release_is_verified_and_migrated(directory, changes, expected_generation):
+    initial = read_node_set(directory.path)
+    node_set = replace(initial, **changes)
+    write_legacy_node_set(directory.path, node_set, replace(initial, generation=1), replace(initial, generation=2))
+    if expected_generation is None:
+        with pytest.raises(CoframeError, match="is damaged"):
+            prepare_node_directory(directory, 0)
+        return
+    for _ in range(2):
         prepare_node_directory(directory, 0)
+        assert read_record(directory.path / NODE_SET_FILE_NAME, NodeSet) == replace(
+            node_set, generation=expected_generation
+        )
+        assert not (directory.path / NODE_SET_HASHES_FILE_NAME).exists()
+
+
+def test_a_restored_directory_that_is_installed_again_keeps_the_later_node_set(directory):
+    save_node_set(directory.path, node_set := replace(read_node_set(directory.path), generation=3))
+    mark_node_set_absent(directory.path)
+    prepare_node_directory(directory, 0)
+    assert read_node_set(directory.path) == node_set
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -104,12 +125,11 @@ async def test_nodes_start_after_an_earlier_release_has_cancelled_a_change(pool_
         async with open_metadata(cluster.get_node_directory(0)) as store:
             assert await swap_node_set(store, initial, hashed)
             await wait_until(lambda: has_node_set(hashed))
-            hashes = [(path / NODE_SET_HASHES_FILE_NAME).read_bytes() for path in paths]
             assert await swap_node_set(store, hashed, cancelled)
             await wait_until(lambda: has_node_set(cancelled))
         await cluster.stop()
-        for path, content in zip(paths, hashes, strict=True):
-            (path / NODE_SET_HASHES_FILE_NAME).write_bytes(content)
+        for path in paths:
+            write_legacy_node_set(path, cancelled, hashed)
             prepare_node_directory(NodeDirectory(path), paths.index(path))
         assert await has_node_set(hashed)
         cluster.start()

@@ -30,14 +30,20 @@ from coframe.node.etcd.write_ahead_log import (
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import import_records, read_initial_records, split_batches
-from coframe.protocol.encoding import Count, Digest, HashedMessage, derive_bytes, encode_message, hash_message
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    HashedMessage,
+    decode_message,
+    derive_bytes,
+    hash_message,
+)
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     create_directory,
     fsync_directory,
-    read_message_file,
     write_file_atomically,
 )
 from coframe.storage.metadata import MetadataStore
@@ -49,6 +55,7 @@ from coframe.storage.metadata.checksums import (
     verify_value,
 )
 from coframe.storage.metadata.sqlite import create_database, delete_database, open_database
+from coframe.storage.record_file import decode_record, write_record
 
 SUPERVISOR_PREFIX = "supervisor/"  # Records that do not outlive their epoch.
 EPOCH_KEY = f"{SUPERVISOR_PREFIX}epoch"  # In decimal, and written after all other records. Absent in epoch 0.
@@ -77,10 +84,7 @@ class EpochFile(HashedMessage, frozen=True):
     version: Literal[1] = 1
     # The epoch, term and index of the log that this one succeeds. It makes that log unnecessary once it reaches them.
     previous_rank: tuple[Count, Count, Count] | UnsetType = UNSET
-    checksum: Digest | UnsetType = UNSET  # The hash of the other fields. Releases before 0.4.0 wrote none.
-
-    def compute_checksum(self) -> str:
-        return hash_message(replace(self, checksum=UNSET))
+    checksum: Digest | UnsetType = UNSET  # The hash of the other fields, which only release 0.4.0 wrote.
 
 
 class StoredLog(NamedTuple):
@@ -113,15 +117,19 @@ async def _fetch_stored_epoch(backend: MetadataStore) -> int:
     return int(verify_value(EPOCH_KEY, await backend.get(EPOCH_KEY) or b"0", requires_checksum=False))
 
 
+def _decode_legacy_epoch_file(data: bytes) -> EpochFile:
+    stored = decode_message(data, EpochFile)
+    if stored.checksum not in (UNSET, hash_message(content := replace(stored, checksum=UNSET))):
+        raise ValueError("it does not match its checksum")
+    return content
+
+
 def _read_epoch_file(directory: Path) -> EpochFile:
     try:
         with convert_read_errors(path := directory / EPOCH_FILE_NAME):
-            content = read_message_file(path, EpochFile)
+            return decode_record(path, path.read_bytes(), EpochFile, decode_legacy=_decode_legacy_epoch_file)
     except FileNotFoundError:
         return EpochFile()
-    if content.checksum not in (UNSET, content.compute_checksum()):
-        raise IntegrityError(f"{path} does not match its checksum")
-    return content
 
 
 def _read_etcd_log(path: Path) -> StoredLog | None:
@@ -135,8 +143,7 @@ def _read_etcd_log(path: Path) -> StoredLog | None:
 
 def _write_epoch_file(directory: Path, content: EpochFile) -> None:
     create_directory(directory, PRIVATE_DIRECTORY_MODE)
-    content = replace(content, checksum=content.compute_checksum())
-    write_file_atomically(directory / EPOCH_FILE_NAME, encode_message(content))
+    write_record(directory / EPOCH_FILE_NAME, content)
 
 
 class LogStore:

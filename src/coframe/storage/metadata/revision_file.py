@@ -7,36 +7,39 @@ One more byte follows once a process has met damage, and asks the supervisor to 
 
 import fcntl
 import os
-import struct
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import xxhash
 
-from coframe.storage.files import PRIVATE_FILE_MODE
+from coframe.storage.files import PRIVATE_FILE_MODE, lock_descriptor
+from coframe.storage.record_file import CorruptFileError, decode_record, encode_record
 
-LOCK_POLL_INTERVAL_S = 0.001
-_CONTENT = struct.Struct("<Q8s")  # The number, and its XXH3.
+_RECORD_SIZE = 160  # Spaces pad the record, so that one write in place replaces it.
+_LEGACY_SIZE = 16
 
 
 def get_revision_path(database_path: Path) -> Path:
     return Path(f"{database_path}-revision")
 
 
-def _encode_revision(revision: int) -> bytes:
-    return _CONTENT.pack(revision, xxhash.xxh3_64_digest(revision.to_bytes(8, "little")))
+def _decode_legacy_revision(data: bytes) -> int:
+    """Release 0.4.0 wrote the number in 8 bytes, and their XXH3."""
+    if data[8:_LEGACY_SIZE] != xxhash.xxh3_64_digest(data[:8]):
+        raise ValueError("it does not match its checksum")
+    return int.from_bytes(data[:8], "little")
 
 
 def set_check_request(database_path: Path, is_requested: bool) -> None:
     with suppress(OSError), get_revision_path(database_path).open("r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([is_requested]), _CONTENT.size)
+        os.pwrite(file.fileno(), bytes([is_requested]), _RECORD_SIZE)
 
 
 def has_check_request(database_path: Path) -> bool:
     with suppress(OSError):
-        return any(get_revision_path(database_path).read_bytes()[_CONTENT.size : _CONTENT.size + 1])
+        content = get_revision_path(database_path).read_bytes()
+        return len(content) in (_LEGACY_SIZE + 1, _RECORD_SIZE + 1) and content[-1] != 0
     return False
 
 
@@ -47,14 +50,7 @@ class RevisionFile:
 
     @contextmanager
     def hold_lock(self, timeout_s: float) -> Iterator[None]:
-        deadline = time.monotonic() + timeout_s
-        while True:
-            with suppress(BlockingIOError):
-                fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"another process has locked {self._path} for {timeout_s:g} s")
-            time.sleep(LOCK_POLL_INTERVAL_S)
+        lock_descriptor(self._descriptor, self._path, timeout_s)
         try:
             yield
         finally:
@@ -62,17 +58,16 @@ class RevisionFile:
 
     def read_revision(self) -> int:
         """Return 0 if the file is new or damaged."""
-        with suppress(OSError, struct.error):
-            content = os.pread(self._descriptor, _CONTENT.size, 0)
-            if content == _encode_revision(revision := int(_CONTENT.unpack(content)[0])):
-                return revision
+        with suppress(OSError, CorruptFileError):
+            content = os.pread(self._descriptor, _RECORD_SIZE, 0)
+            return decode_record(self._path, content, int, decode_legacy=_decode_legacy_revision)
         return 0
 
     def advance_revision(self, revision: int) -> None:
         """The caller holds the lock. The transaction has committed, so a failure here must not fail it."""
         if revision > self.read_revision():
             with suppress(OSError):
-                os.pwrite(self._descriptor, _encode_revision(revision), 0)
+                os.pwrite(self._descriptor, encode_record(revision).ljust(_RECORD_SIZE), 0)
 
     def close(self) -> None:
         os.close(self._descriptor)
