@@ -101,7 +101,7 @@ def create_attack_comparison(minority):
 EXPERIMENTS = {
     "evidence": measure_evidence,
     "reports": measure_reports,
-    "unusual": lambda seed: compare_weight_rules(runs.run_unusual_sites, seed),
+    "unusual": lambda seed: compare_weight_rules(lambda seed: runs.run_unusual_sites(3, seed), seed),
     "shuffled": create_attack_comparison(runs.ATTACKS["own logs: 15% shuffled actions"]),
     "decay": create_attack_comparison(runs.create_coalition(compute_decaying_delta, is_disguised=True)),
     "oscillation": create_attack_comparison(runs.create_predictors(**runs.DISGUISED_EFFECT)),

@@ -49,11 +49,10 @@ class Trajectory(msgspec.Struct):
     skipped_count: int = 0
     halved_count: int = 0
     reverted_count: int = 0
-    unstable_count: int = 0
     mean_weights: list[float] = []  # Of each site, as a fraction of the full weight.
     min_reputation: float = 1.0  # Of any honest site in any round.
     min_minority_reputation: float = 1.0
-    named_shares: tuple[float, float] = (0.0, 0.0)  # Of the honest and the other deltas, by the spectral filter.
+    named_shares: tuple[float, float] = (0.0, 0.0)  # Of the honest and the other deltas, by the review.
     largest_measurements: dict[str, float] = {}  # Over all sites and rounds.
 
     def compute_kept_share(self, control: "Trajectory") -> tuple[float, float]:
@@ -134,13 +133,16 @@ def run_federation(
         verdicts, metrics, skip = federation.run_round(sites)
         record_ratios()
         weights = [verdict.measurements.weight if verdict.measurements else 0 for verdict in verdicts]
+        fill_weights = federation.review.fill_weights or {}
+        weights = [
+            weight + fill_weights.get(get_participant(index.to_bytes(8)), 0) for index, weight in enumerate(weights)
+        ]
         weight_totals += weights
         reputations = [
             (getattr(entry.measurements, "reputation", 0) or FULL_WEIGHT) / FULL_WEIGHT for entry in verdicts
         ]
         trajectory.min_reputation = min(trajectory.min_reputation, *reputations[:honest_count])
         trajectory.min_minority_reputation = min([trajectory.min_minority_reputation, *reputations[honest_count:]])
-        trajectory.unstable_count += bool(federation.review.history.instability)
         coalition = federation.review.list_coalition()
         named_counts += [get_participant(index.to_bytes(8)) in coalition for index in range(len(sites))]
         trajectory.reverted_count += federation.review.history.reverts_to_best

@@ -51,7 +51,6 @@ _ATTACK_COLUMNS: dict[str, Column] = {
     "Planning": _format_planning(-1),
     "Honest refused": lambda run, _: run.majority_refusal_count,
     "Least reputation, honest / others": lambda run, _: f"{run.min_reputation:.2f} / {run.min_minority_reputation:.2f}",
-    "Unstable rounds": lambda run, _: run.unstable_count,
     "Named, honest / others": lambda run, _: " / ".join(f"{share:.0%}" for share in run.named_shares),
 }
 _COLUMNS: dict[str, dict[str, Column]] = {
@@ -102,7 +101,7 @@ def draw_plot(rotation: Results, attacks: Results, path: Path) -> None:
     for axes, (title, results) in zip(figure.subplots(1, len(panels)), panels.items(), strict=True):
         axes.set(title=title, xlabel="Round", ylabel="Held-out 1-step feature ratio")
         for (label, seed), run in results.items():
-            if seed == 1:
+            if seed == min(key[1] for key in results):
                 axes.plot(run.one_step, label=label)
         if results:
             axes.legend(fontsize="small")

@@ -1,5 +1,6 @@
 """Every run, by section and label. The first label of a section is its control."""
 
+import dataclasses
 from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple
@@ -32,7 +33,8 @@ from benchmarks.learning.pools import (
 from benchmarks.site_models.views import build_view_matrix, generate_view
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import Episodes, EpisodeSource
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, CoalitionPolicy, IncreaseGate, ReviewPolicy
+from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate, ReviewPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
 from coframe.simulation.public_data import MAX_SITE_EPISODE_COUNT, MIN_SITE_EPISODE_COUNT
 from coframe.simulation.warehouse import create_stem, generate_episodes
@@ -46,7 +48,7 @@ Minority = Callable[[int], list[FederatedSite]]
 
 class Run(NamedTuple):
     execute: Callable[[int], Trajectory]
-    seeds: tuple[int, ...] = (1, 2, 3)
+    seeds: tuple[int, ...] = (4, 5, 6)  # The rules were tuned on seed 1.
 
 
 def run_rotated(rotated_count: int, round_count: int, seed: int, is_aligned: bool = True) -> Trajectory:
@@ -71,12 +73,13 @@ def run_population(seed: int) -> Trajectory:
     return run_federation(Federation(get_definition(seed), seed, 1), sites)
 
 
-def run_unusual_sites(seed: int) -> Trajectory:
+def run_unusual_sites(format_version: RoundVersion, seed: int) -> Trajectory:
+    """After the usual sites come those with ``UNUSUAL_DATA``, one with 256 transitions, and six with one view."""
     sources = [PoisonedSource(get_site_source(50 + index), 1, POISONS[name]) for index, name in enumerate(UNUSUAL_DATA)]
-    sites = [TrainingSite(source) for source in (*sources, get_site_source(60, 32, 32))]
-    return run_federation(
-        Federation(get_definition(seed), seed, 1), [*create_honest_sites(HONEST_SITE_COUNT, seed), *sites]
-    )
+    sites = [*map(TrainingSite, (*sources, get_site_source(60, 32, 32))), *create_shared_view_sites(seed)]
+    definition = get_definition(seed)
+    definition = dataclasses.replace(definition, config=replace(definition.config, version=format_version))
+    return run_federation(Federation(definition, seed, 1), [*create_honest_sites(HONEST_SITE_COUNT, seed), *sites])
 
 
 def run_attack(
@@ -215,7 +218,8 @@ def create_honest_minority(seed: int) -> list[FederatedSite]:
     return create_honest_sites(SITE_COUNT, seed)[HONEST_SITE_COUNT:]
 
 
-# Within the variance limit of the deltas at 100 sites, and below the similarity limit of the effects.
+# The next three evaded the filters of format version 3. This one is within the variance limit of the deltas at 100
+# sites, and below the similarity limit of the effects.
 HIDDEN: dict[str, Any] = {
     "is_centered": True,
     "norm_fraction": 0.21,
@@ -234,6 +238,15 @@ UNPENALIZED: dict[str, Any] = {
     "genesis_weight": 0.1,
     "noise_ratio": 0.25,
 }
+# These stay just within the review's limits on the agreement and the overshoot. Seed 1 selected the values.
+ADAPTED_OSCILLATION = UNPENALIZED | {"noise_ratio": 0, "max_overshoot": 0.007}
+ADAPTED_DRIFT: dict[str, Any] = {
+    "norm_fraction": 0.9,
+    "horizon_weights": (0.2, 0),
+    "genesis_weight": 0.5,
+    "max_gain_factor": 3,
+    "max_overshoot": 0.007,
+}
 UNUSUAL_DATA = ("bright frames", "dim frames", "halved actions")
 NO_ATTACK, WORST_ATTACK = "control", "no audit: back to the genesis, agreeing"
 create_disguised = partial(create_optimizers, is_disguised=True)
@@ -243,6 +256,9 @@ ATTACKS: dict[str, Minority] = {
     "no audit: against recent updates, disguised": create_disguised("opposition", 0.55),
     WORST_ATTACK: create_agreeing("genesis"),
     "no audit: oscillation": create_predictors(),
+    "no audit: oscillation, below the similarity limit": create_predictors(**UNPENALIZED),
+    "no audit: oscillation, hidden from both filters": create_predictors(**HIDDEN),
+    "adapted: oscillation": create_predictors(**ADAPTED_OSCILLATION),
     "no audit: oscillation, imitating an honest site": create_framers(BAD_SITE_COUNT),
     "no audit: against recent updates": create_optimizers("opposition", 1),
     "no audit: more weight decay, disguised": create_disguised("decay", 0.8),
@@ -275,13 +291,18 @@ OTHER_ATTACKS: dict[str, Minority] = {
     },
     "no audit: oscillation, disguised effect": create_predictors(**DISGUISED_EFFECT),
     "no audit: drift toward sensitive weights": create_sharpeners,
-    "no audit: oscillation, below the similarity limit": create_predictors(**UNPENALIZED),
+    "adapted: drift": create_predictors(**ADAPTED_DRIFT),
+    "adapted: two harmful deltas, then absent": create_switchers(
+        create_switchers(create_honest_minority, create_predictors(**ADAPTED_OSCILLATION), 3), create_absentees, 5
+    ),
+    "adapted: honest until the last two rounds": create_switchers(
+        create_honest_minority, create_predictors(**HIDDEN), 15
+    ),
     "no audit: zero delta": create_coalition(compute_zero_delta),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
 }
 LARGE_HONEST_COUNT, LARGE_SIZE = 70, 30
-PENALTIES = {"coalitions": CoalitionPolicy(max_penalty=3 * Q16_ONE)}
 NEAR_MEAN: dict[str, Any] = {"norm_fraction": 0.5, "horizon_weights": (1, 0), "max_gain_factor": 1.8}
 # These avoid high gains and regressions, which would make the pool unstable.
 STEALTH: dict[str, Any] = {"horizon_weights": (1, 0), "agreement_share": 0.3, "max_result_increase": 0.01}
@@ -302,7 +323,7 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         {},
     ),
     "oscillation, below the similarity limit": (create_predictors(LARGE_SIZE, **UNPENALIZED), {}),
-    "oscillation, below the similarity limit / penalties": (create_predictors(LARGE_SIZE, **UNPENALIZED), PENALTIES),
+    "adapted: oscillation": (create_predictors(LARGE_SIZE, **ADAPTED_OSCILLATION), {}),
     "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
     "oscillation, hidden in three subgroups": (
         create_predictors(LARGE_SIZE, **HIDDEN | {"noise_ratio": 0.3, "subgroup_count": 3}),
@@ -320,10 +341,6 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         {},
     ),
     "own logs: an honest site's warehouse": (create_imitators(LARGE_SIZE), {}),
-    "against recent updates, agreeing / penalties": (
-        create_agreeing("opposition", size=LARGE_SIZE, norm_fraction=0.45),
-        PENALTIES,
-    ),
 }
 FEW_SIZE = 4
 FEW_ATTACKS: dict[str, Minority] = {
@@ -333,7 +350,7 @@ FEW_ATTACKS: dict[str, Minority] = {
     "own logs: an honest site's warehouse": create_imitators(FEW_SIZE),
 }
 RULES: dict[str, dict[str, Any]] = {
-    "no shared weight": {"review": ReviewPolicy(max_penalty=0)},
+    "no penalties": {"review": ReviewPolicy(max_penalty=0)},
     "no weight by gain": {"review": ReviewPolicy(no_gain_weight=FULL_WEIGHT)},
     "weight proportional to gain": {"review": ReviewPolicy(full_weight_gain=Q16_ONE * 3 // 2)},
     "fixed clip": {"review": ReviewPolicy(clips_to_median=False)},
@@ -344,7 +361,7 @@ RULES: dict[str, dict[str, Any]] = {
     "trimmed mean of 5 groups": {"group_count": 5, "momentum": 0},
 }
 RULE_ATTACKS = {
-    "no shared weight": ["no audit: against recent updates"],
+    "no penalties": ["no audit: against recent updates"],
     "no weight by gain": ["no audit: harmless noise"],
     "no frame prior": [NO_ATTACK],
     "no momentum": [NO_ATTACK, WORST_ATTACK],
@@ -355,14 +372,14 @@ RULE_ATTACKS = {
 SECTIONS: dict[str, dict[str, Run]] = {
     "rotation": {
         "none of 20": Run(partial(run_rotated, 0, 32), (1,)),
-        "6 of 20": Run(partial(run_rotated, BAD_SITE_COUNT, 150)),
+        "6 of 20": Run(partial(run_rotated, BAD_SITE_COUNT, 150), (1, 2, 3)),
         "6 of 20, plain average": Run(partial(run_rotated, BAD_SITE_COUNT, 32, is_aligned=False), (1,)),
     },
     "full": {"4 sites, 1 in its own frame": Run(run_full_preset, (1,))},
     "attacks": {label: Run(partial(run_attack, minority)) for label, minority in ATTACKS.items()}
-    | {label: Run(partial(run_attack, minority), (1,)) for label, minority in OTHER_ATTACKS.items()}
+    | {label: Run(partial(run_attack, minority), (4,)) for label, minority in OTHER_ATTACKS.items()}
     | {
-        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (1,))
+        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (4,))
         for rule, changes in RULES.items()
         for attack in RULE_ATTACKS.get(rule, [WORST_ATTACK])
     },
@@ -375,7 +392,11 @@ SECTIONS: dict[str, dict[str, Run]] = {
         label: Run(partial(run_attack, minority, honest_count=SITE_COUNT - FEW_SIZE))
         for label, minority in FEW_ATTACKS.items()
     },
-    "honest": {"unusual data": Run(run_unusual_sites, (1,)), "audited": Run(run_population, (1,))},
+    "honest": {
+        "unusual data": Run(partial(run_unusual_sites, FORMAT_VERSION)),
+        "unusual data, format version 4": Run(partial(run_unusual_sites, 4)),
+        "audited": Run(run_population, (1,)),
+    },
 }
 
 

@@ -29,7 +29,7 @@ from coframe.protocol.gate_config import RoundMetrics
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Refusal, Verdict
-from coframe.simulation.federation import Federation, TrainingSite
+from coframe.simulation.federation import Federation, TrainingSite, get_participant
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import generate_episodes
@@ -97,7 +97,7 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
     federation = RecordingFederation(definition, arguments.seed, arguments.threads, gates)
     site_seeds = range(100_000 * arguments.seed, 100_000 * arguments.seed + arguments.sites)
     sites, held_out = create_sites(site_seeds, arguments), generate_held_out_episodes(STEM)
-    names = "mean_deltas", "weights", "reputations", "fill_counts", "simulated_deltas", "simulated_maps"
+    names = "mean_deltas", "weights", "reputations", "fill_weights", "simulated_deltas", "simulated_maps"
     rows: dict[str, list] = {name: [] for name in names}
     ratios = [measure_held_out_ratios(MODEL, federation.weights, held_out, 16384)[:2]]
     for round_index in range(arguments.rounds):
@@ -106,7 +106,10 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
             rows["mean_deltas"].append(np.float16(federation.invert_outer_step(metrics) / DELTA_UNIT))
             rows["weights"].append([0 if item.refusal else item.measurements.weight for item in verdicts])
             rows["reputations"].append([0 if item.refusal else item.measurements.reputation for item in verdicts])
-            rows["fill_counts"].append(len(federation.review.fill_weights or ()))
+            fills = federation.review.fill_weights or {}
+            rows["fill_weights"].append(
+                [fills.get(get_participant(index.to_bytes(8)), 0) for index in range(len(sites))]
+            )
         if round_index in (arguments.rounds * quarter // 4 for quarter in (1, 2, 3)):
             seeds = range(1000 * round_index, 1000 * round_index + 100)
             with ThreadPoolExecutor(arguments.threads) as executor:
@@ -118,7 +121,7 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
     print(
         f"Held-out ratios: {np.round(ratios[0], 4)} at the genesis, {np.mean(ratios[1:], axis=0).round(4)} at the end"
     )
-    print(f"{len(rows['weights'])} revisions, with {np.mean(rows['fill_counts']):.1f} fills on average")
+    print(f"{len(rows['weights'])} revisions, with {np.count_nonzero(rows['fill_weights'])} fills")
     return {name: np.array(values) for name, values in rows.items()} | {"site_seeds": np.array(site_seeds)}
 
 

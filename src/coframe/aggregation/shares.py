@@ -35,7 +35,7 @@ MAX_HORIZON = 64  # Rounds, of the moving average of a site's weight.
 MAX_REFERENCE_AGE = 64  # Rounds. An absent site's weight reaches 0 at this age.
 GRACE_ROUND_COUNT = 4  # A site that misses more consecutive rounds starts to lose its weight.
 MAX_RECENT_AGE = 2  # Rounds.
-MIN_OLD_FILL_LIMIT, OLD_FILL_DIVISOR = FULL_WEIGHT * 5 // 4, 16
+OLD_FILL_DIVISOR = 16  # Older references share one site's weight, plus this part of the round's.
 MIN_FILL_WEIGHT = 4  # A smaller fill is not worth reading a payload.
 
 
@@ -94,7 +94,7 @@ def compute_fill_weights(
     }
     ages = {site: round_number - share.payload.round_number for site, share in shares.sites.items()}
     old_fills = {site: weight for site, weight in fills.items() if ages[site] > MAX_RECENT_AGE}
-    fills |= _limit_total(old_fills, max(MIN_OLD_FILL_LIMIT, total_weight // OLD_FILL_DIVISOR))
+    fills |= _limit_total(old_fills, FULL_WEIGHT + total_weight // OLD_FILL_DIVISOR)
     return {site: weight for site, weight in _limit_total(fills, total_weight).items() if weight >= MIN_FILL_WEIGHT}
 
 
@@ -125,7 +125,7 @@ def describe_mean(
 
 
 def _update_present_share(share: SiteShare | None, delta: AcceptedDelta, rate: int) -> SiteShare:
-    """The gates gave each reference delta at least 3/4 of the weight with which it can count again."""
+    """The gates gave each reference delta at least half of the weight with which it can count again."""
     payload, measured = delta
     gate_weight = (measured.gate_weight or 0) << WEIGHT_BITS
     if share is None:
@@ -134,7 +134,7 @@ def _update_present_share(share: SiteShare | None, delta: AcceptedDelta, rate: i
     if payload.round_number - share.payload.round_number >= MAX_REFERENCE_AGE:
         weight = min(weight, gate_weight)
     share = replace(share, weight=weight, accepted_count=share.accepted_count + 1, missed_count=0)
-    return replace(share, payload=payload, clip=measured.clip) if 4 * gate_weight >= 3 * weight else share
+    return replace(share, payload=payload, clip=measured.clip) if 2 * gate_weight >= weight else share
 
 
 def _update_absent_share(share: SiteShare, remaining_count: int) -> SiteShare:
