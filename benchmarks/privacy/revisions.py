@@ -93,7 +93,7 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
     """Only auditors read ``weights``, ``fill_weights`` and ``reputations``, which have a row for each revision."""
     options = {"cache_directory": get_cache_directory(), "format_version": arguments.format_version}
     definition = create_pool_definition(MODEL, Recipe(), RoundPolicy(quorum=10), 1, **options)
-    gates = replace(definition.config.gates, steady_share_limit=0 if arguments.no_steady_shares else UNSET)
+    gates = replace(definition.config.gates, steady_share_limit=1 if arguments.no_steady_shares else UNSET)
     federation = RecordingFederation(definition, arguments.seed, arguments.threads, gates)
     site_seeds = range(100_000 * arguments.seed, 100_000 * arguments.seed + arguments.sites)
     sites, held_out = create_sites(site_seeds, arguments), generate_held_out_episodes(STEM)

@@ -153,9 +153,9 @@ def draw_vector(seed, length):
     return np.random.default_rng(seed).normal(0, 10_000, length)
 
 
-@pytest.mark.parametrize(("limit", "expected"), [(UNSET, 0), (0, -1)])
+@pytest.mark.parametrize(("limit", "expected"), [(UNSET, 0), (1, -1)])
 def test_update_lacks_neither_the_offset_of_an_absent_site_nor_has_an_old_common_part(definition, limit, expected):
-    """With twelve sites, round 7 has momentum and a rate above 1. A limit of 0 is the control without shares."""
+    """With twelve sites, round 7 has momentum and a rate above 1. A limit of 1 is the control without shares."""
     gates, length = replace(definition.config.gates, steady_share_limit=limit), len(definition.genesis_weights)
     offsets = np.array([draw_vector(index, length) for index in range(12)])
     offsets -= offsets.mean(axis=0)

@@ -60,6 +60,8 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "full_rate_revisions": Setting(("gates", "full_rate_revisions")),
         "no_gain_weight": Setting(("gates", "review", "no_gain_weight"), FULL_WEIGHT),
         "max_penalty": Setting(("gates", "review", "max_penalty"), Q16_ONE),
+        "steady_share_limit": Setting(("gates", "steady_share_limit"), optional_version=5),
+        # Version 5 ignores the next two. Saved files still have them.
         "coalition_variance": Setting(("gates", "coalitions", "variance_limit"), Q16_ONE),
         "max_coalition_penalty": Setting(("gates", "coalitions", "max_penalty"), Q16_ONE),
     },

@@ -39,7 +39,6 @@ _EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many step
 _CALIBRATION_SIZES = ((16, 8), (16, 4), (8, 4), (8, 2), (4, 2))  # Sites and rounds.
 _SAMPLE_BUDGET = 10**9  # Parameters times validation transitions, for each delta.
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 96, 1024
-_VARIANCE_FACTOR = 3
 _FRAME_PRIOR_SHIFT = 4
 _CONTRIBUTION_BITS = 9  # A clipped delta's RMS is 256 to 511 units of the partial sum.
 
@@ -124,14 +123,6 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
     )
 
 
-def _raise_variance_limit(gates: GateConfig, top_variance: int) -> GateConfig:
-    """Honest sites with real logs form groups too; see journal/spectral-filter.md."""
-    if not gates.coalitions:
-        return gates
-    limit = min(max(gates.coalitions.variance_limit, _VARIANCE_FACTOR * top_variance), Q16_ONE)
-    return replace(gates, coalitions=replace(gates.coalitions, variance_limit=limit))
-
-
 def _check_ranges(config: PoolConfig, weights: Int32Array, episodes: Episodes, thread_count: int) -> None:
     """Refuse a network and a recipe with which sites would decline rounds, because no audit could pass."""
     ranges, recipe = RangeMonitor(config.model, config.version), config.recipe
@@ -161,16 +152,14 @@ def calibrate_gates(
     site_thread_count = max(1, thread_count // len(site_episodes))
     sites = [TrainingSite(EpisodeSource(episodes), thread_count=site_thread_count) for episodes in site_episodes]
     measurements: list[Measurements] = []
-    top_variances = []
     for round_index in range(round_count):
         progress("Calibrating", round_index, round_count)
         verdicts = federation.run_round(sites).verdicts
         measurements += [verdict.measurements for verdict in verdicts if verdict.measurements]
-        top_variances.append(federation.review.top_variance or 0)
     progress("Calibrating", round_count, round_count)
     _check_ranges(definition.config, federation.weights, site_episodes[0], thread_count)
     before, after = (
         measure_held_out_ratios(model, weights, federation.assets.validation, 2048).one_step
         for weights in (definition.genesis_weights, federation.weights)
     )
-    return _raise_variance_limit(derive_gates(model, open_gates, measurements), max(top_variances)), before, after
+    return derive_gates(model, open_gates, measurements), before, after

@@ -44,8 +44,4 @@ def recalibrate_gates(definition: PoolDefinition, progress: StageCallback) -> Ga
     site_count, round_count = choose_calibration_size(config)
     sites = create_calibration_sites(config.model, assets.stem, episodes, site_count)
     calibrated, _, _ = calibrate_gates(simulated, sites, round_count, 1, count_available_cores(), progress)
-    gates = replace(config.gates, **{name: getattr(calibrated, name) for name in _CALIBRATED_FIELDS})
-    if gates.coalitions and calibrated.coalitions:
-        coalitions = replace(gates.coalitions, variance_limit=calibrated.coalitions.variance_limit)
-        gates = replace(gates, coalitions=coalitions)
-    return gates
+    return replace(config.gates, **{name: getattr(calibrated, name) for name in _CALIBRATED_FIELDS})

@@ -124,13 +124,13 @@ def summarize_entry(entry: HistoryEntry) -> EntrySummary:
     if (measurements := entry.verdict.measurements) is not None and is_damped(measurements):
         message = f"the delta was damped to weight {measurements.weight / FULL_WEIGHT:.3f}"
         if measurements.reputation and measurements.reputation < FULL_WEIGHT:
-            message += f", including a factor of {measurements.reputation / FULL_WEIGHT:.3f} for its earlier deltas"
+            message += f", with a limit of {measurements.reputation / FULL_WEIGHT:.3f} for its earlier deltas"
         advice_by_message[message] = _CHECK_LOGS
     return EntrySummary(ACCEPTED_CODE, "; ".join(advice_by_message), " ".join(advice_by_message.values()))
 
 
 def is_damped(measurements: Measurements) -> bool:
-    return 0 < measurements.weight < DAMPED_WEIGHT_LIMIT
+    return 0 < measurements.earned_weight < DAMPED_WEIGHT_LIMIT
 
 
 def get_advice(code: str) -> str:
