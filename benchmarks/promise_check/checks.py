@@ -19,6 +19,7 @@ from .formats import (
     hash_accepted,
     hash_message,
     is_signed_by,
+    list_node_keys,
 )
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
@@ -37,8 +38,10 @@ def check_signatures(record: Record) -> Iterator[str]:
     messages = {(name, json.dumps(signed)) for _, name, signed in record.iterate_signed_messages()}
     messages |= {("Revision", json.dumps(signed)) for signed in record.revisions}
     messages |= {("RoundResult", json.dumps(signed)) for signed in record.results.values()}
+    node_keys = list_node_keys(record.pool, record.trust_chain)
     for name, text in messages:
-        if not is_signed_by(name, json.loads(text), record.pool):
+        signer = (signed := json.loads(text)).get("signer", record.pool)
+        if signer not in node_keys or not is_signed_by(name, signed, signer):
             yield f"the pool did not sign {name} {text}"
     for number, report in record.reports.items():
         public_keys = record.read_json(report["record"]["roster"])["public_keys"]

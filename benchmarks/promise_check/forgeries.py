@@ -1,6 +1,7 @@
 """A mock node that serves a changed last report, signed with the pool's key. A site's replay must refuse it."""
 
 import json
+import re
 import shutil
 import threading
 from collections.abc import Callable, Iterator
@@ -11,7 +12,7 @@ from blake3 import blake3
 
 from .access import list_reports
 from .client import MemberClient
-from .formats import Json, encode_message, hash_accepted, hash_message, prove_inclusion, sign_message
+from .formats import Json, encode_message, hash_accepted, hash_message, prove_inclusion, read_node_signer, sign_message
 from .processes import LocalPool, print_step
 from .record import build_entry, build_leaf, list_accepted_hashes, list_leaf_hashes, summarize_report
 
@@ -50,11 +51,11 @@ def build_site_replies(report: Json, site_name: str) -> dict[str, bytes]:
 
 
 def build_forged_replies(
-    client: MemberClient, administrator: MemberClient, forgery: Forgery, pool_seed: str
+    client: MemberClient, administrator: MemberClient, forgery: Forgery, node_signer: tuple[str, Json]
 ) -> Callable[[str], tuple[int, bytes]]:
     """Return a function from a request's target to the reply. The forged records are consistent with each other."""
     report, result = list_reports(administrator)[-1], client.get_json("/v1/results?start=1&limit=1000")[-1]
-    original_revision = sign_message("Revision", dict(report["revision"]), pool_seed)
+    original_revision = dict(report["revision"])
     submissions = {item["commitment"]["message"]["participant"]: item for item in report["submissions"]}
     forgery(report, submissions[client.name])
     if submissions[client.name] not in report["submissions"]:
@@ -68,9 +69,10 @@ def build_forged_replies(
         "summary": summarize_report(report),
         "head_hash": hash_message("Revision", report["revision"]),
     }
+    seed, signer_fields = node_signer
     replacements = (
-        (result, sign_message("RoundResult", result["message"] | changes, pool_seed)),
-        (original_revision, sign_message("Revision", report["revision"], pool_seed)),
+        (result["message"], sign_message("RoundResult", result["message"] | changes, seed) | signer_fields),
+        (original_revision, sign_message("Revision", report["revision"], seed) | signer_fields),
     )
 
     replies = build_site_replies(report, client.name) | {"/v1/cosignatures": b"[]"}
@@ -80,7 +82,8 @@ def build_forged_replies(
             return 200, replies[target]
         status, body = client.send_request(target)
         for original, forged in replacements:
-            body = body.replace(encode_message(original), encode_message(forged))
+            pattern = re.escape(b'{"message":' + encode_message(original)) + rb',"signature":[^}]*}'
+            body = re.sub(pattern, encode_message(forged).replace(b"\\", b"\\\\"), body)
         return status, body
 
     return get_reply
@@ -115,10 +118,10 @@ def replay_against_mock(
 
 
 def check_site_replay(pool: LocalPool, site_name: str) -> Iterator[str]:
-    pool_seed = json.loads((pool.pool_directory / "node-0/keys/secrets.json").read_bytes())["signing_key"]
+    node_signer = read_node_signer(pool.pool_directory / "node-0")
     for name, forgery in FORGERIES.items():
         get_reply = build_forged_replies(
-            MemberClient(pool.directory / site_name), pool.create_administrator(), forgery, pool_seed
+            MemberClient(pool.directory / site_name), pool.create_administrator(), forgery, node_signer
         )
         exit_code, output = replay_against_mock(pool, site_name, get_reply)
         print_step(f"replay of the {name} delta: {output.splitlines()[-1]}")

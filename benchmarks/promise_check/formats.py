@@ -3,12 +3,16 @@
 import base64
 import json
 import re
+from itertools import repeat
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from coframe.protocol import vrf
@@ -88,8 +92,51 @@ def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:
     return True
 
 
+def list_node_keys(pool: str, chain: Json | None) -> set[str]:
+    """Return each key that has been valid for ``pool``, or none if ``chain`` does not follow from the pool's ID."""
+    if chain is None:
+        return {pool}
+
+    def is_signed_by_any(type_name: str, signed: Json, public_keys: list[str]) -> bool:
+        signatures = signed.get("other_signatures", {}) | {signed["signer"]: signed["signature"]}
+        return any(
+            is_signed_by(type_name, signed | {"signature": signatures[key]}, key)
+            for key in public_keys
+            if key in signatures
+        )
+
+    origin, roots, key_set = chain["origin"], chain["roots"], chain["key_set"]["message"]
+    root_keys = [[keys["signing_key"] for keys in root["message"]["keys"]] for root in roots]
+    first_hash = hash_message("RootStatement", roots[0]["message"])
+    is_valid = (
+        (origin is None or (hash_message("PoolOrigin", origin), origin["root_hash"]) == (pool, first_hash))
+        and all(map(is_signed_by_any, repeat("RootStatement"), roots, [root_keys[0] if origin else [pool], *root_keys]))
+        and is_signed_by_any("KeySet", chain["key_set"], root_keys[-1])
+    )
+    keys = {node["keys"]["signing_key"] for node in key_set["nodes"] if node["keys"]} | key_set["revoked_keys"].keys()
+    return {pool, *keys} if is_valid else set()
+
+
+def read_node_signer(node_directory: Path) -> tuple[str, Json]:
+    """Return the seed of the node's key, and the fields that name it in a signature."""
+    seed = json.loads((node_directory / "keys/node-key.json").read_bytes())["content"]["seeds"][0]
+    chain = json.loads((node_directory / "keys/trust.json").read_bytes())["content"]
+    public_key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(seed)).public_key().public_bytes_raw().hex()
+    return seed, {"signer": public_key, "trust_version": [len(chain["roots"]), chain["key_set"]["message"]["number"]]}
+
+
+def read_data_keys(node_directory: Path) -> list[str]:
+    seed, fields = read_node_signer(node_directory)
+    key_set = json.loads((node_directory / "keys/trust.json").read_bytes())["content"]["key_set"]["message"]
+    key = X25519PrivateKey.from_private_bytes(bytes.fromhex(derive_from_digests("encryption key", seed)))
+    suite = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.CHACHA20_POLY1305)
+    sealed = base64.b64decode(key_set["sealed_secrets"][fields["signer"]])
+    data_keys: list[str] = json.loads(suite.decrypt(sealed, key, b"coframe v1 key set secrets"))["data_keys"]
+    return data_keys
+
+
 def decrypt_checkpoint(encrypted: Json, seed: str) -> bytes | None:
-    """Return the padded encoding, or None if ``seed`` is not the pool's private key."""
+    """Return the padded encoding, or None if ``seed`` is not its data key."""
     key = bytes.fromhex(derive_from_digests("checkpoint key", seed, encrypted["tag"]))
     try:
         return ChaCha20Poly1305(key).decrypt(bytes(12), base64.b64decode(encrypted["ciphertext"]), None)

@@ -30,6 +30,7 @@ class Record:
     blob_directory: Path
     piece_inventories: list[set[str]] = field(default_factory=list)  # The intact pieces of each node.
     replaced_blobs: dict[str, bytes] = field(default_factory=dict)  # By digest; only mutations set it.
+    trust_chain: Json | None = None
 
     @classmethod
     def load(cls, directory: Path, behaviors: dict[str, str]) -> Self:
@@ -40,6 +41,7 @@ class Record:
         history = json.loads((directory / "bundle/manifest.json").read_bytes())["message"]["history"]
         results = {signed["message"]["round_number"]: signed for signed in history["results"]}
         record = cls(pool, events, history["revisions"], results, {}, behaviors, directory / "bundle/blobs")
+        record.trust_chain = history.get("trust")
         record.reports = {number: record.read_json(signed["message"]["report"]) for number, signed in results.items()}
         return record
 

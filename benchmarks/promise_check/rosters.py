@@ -10,7 +10,7 @@ from contextlib import suppress
 from .access import format_blob_target
 from .checks import FIRST_SUSPENSION_ROUND_COUNT
 from .client import MemberClient
-from .formats import Json, decrypt_checkpoint
+from .formats import Json, decrypt_checkpoint, read_data_keys
 from .processes import LocalPool, print_step, wait_until
 from .scenarios import check_command, check_key
 from .stepped_pool import SITE_NAMES, SteppedPool
@@ -43,8 +43,9 @@ def read_checkpoint(pool: LocalPool, name: str) -> Json:
 def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
     """Only the pool's key decrypts the checkpoint of site ``name``, and none of the site's files names another site."""
     site, encrypted = MemberClient(pool.directory / name), read_checkpoint(pool, name)
-    pool_seed = json.loads((pool.pool_directory / "node-0/keys/secrets.json").read_bytes())["signing_key"]
-    if (plaintext := decrypt_checkpoint(encrypted, pool_seed)) is None:
+    data_keys = read_data_keys(pool.pool_directory / "node-0")
+    plaintexts = (decrypt_checkpoint(encrypted, key) for key in data_keys)
+    if (plaintext := next(filter(None, plaintexts), None)) is None:
         yield f"the pool's key does not decrypt the checkpoint of {name}"
         return
     members, revisions = (json.loads(plaintext)[key] for key in ("members", "revisions"))
@@ -61,7 +62,7 @@ def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
     if len(others) != len(SITE_NAMES) - 1:
         yield f"the checkpoint has {len(others)} other sites, expected {len(SITE_NAMES) - 1}"
     for text in (member[key] for member in others for key in ("name", "public_key")):
-        if any(secret in content for content in contents for secret in (text.encode(), pool_seed.encode())):
+        if any(secret in content for content in contents for secret in (text.encode(), data_keys[-1].encode())):
             yield f"a file of {name} holds {text} or the pool's private key"
 
 

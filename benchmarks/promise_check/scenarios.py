@@ -99,6 +99,7 @@ def restore_pool(pool: LocalPool, backup_name: str, is_signed: bool = True) -> I
     pool.pool_directory = pool.directory / "restored"
     pool.start_nodes(ALL_NODES)
     pool.wait_until_ready(ALL_NODES)
+    pool.run_command("pool", "rotate-node-key")
     pool.run_command("pool", "pause")
     start_sites(pool, *SITE_EPISODES)
     administrator = pool.create_administrator()

@@ -6,11 +6,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
-from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.rounds import RoundReport, Verdict
-from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import Bundle
 from coframe.replay.pool_history import PoolHistory
 from coframe.replay.recomputation import Recomputer
@@ -18,13 +16,14 @@ from coframe.replay.verification import ReplaySummary, replay_history
 from tests.administration.live_pool import (
     LivePool,
 )
+from tests.node.node_keys import load_node_keys
 
 
 class Forgery:
     """A coordinator that holds the pool's key and signs an altered report for one round."""
 
     def __init__(self, pool: LivePool, round_number: int) -> None:
-        self.key = SigningKey(bytes.fromhex(NodeDirectory(pool.directory / "pool/node-0").load_secrets().signing_key))
+        self.key = load_node_keys(pool.directory / "pool/node-0").signer
         self.bundle = Bundle(pool.directory / "bundle")
         self.result = self.bundle.results[round_number - 1].message
         self.report = self.bundle.read_report(self.result)
@@ -56,7 +55,7 @@ class Forgery:
         result = replace(rules.build_result(report, self.store_blob(encode_message(report)), head), **result_changes)
         results = (*self.bundle.results[: result.round_number - 1], self.key.sign_message(result))
         revisions = self.bundle.history.revisions[: result.head_revision + 1]
-        return PoolHistory(self.bundle.pool, revisions, results)
+        return replace(self.bundle.history, revisions=revisions, results=results)
 
     def replay_history(self, history: PoolHistory) -> ReplaySummary:
         async def read_blob(blob: BlobRef) -> Bytes:

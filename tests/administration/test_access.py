@@ -21,6 +21,7 @@ from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.rounds import Commitment, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from tests.administration.live_pool import LivePool, create_definition, start_pool
+from tests.node.node_keys import load_node_keys
 
 pytestmark = pytest.mark.xdist_group("access")
 
@@ -61,6 +62,10 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/admin/members"): ADMINISTRATOR,
     ("PUT", "/v1/admin/settings"): ADMINISTRATOR,
     ("PUT", "/v1/admin/config"): ADMINISTRATOR,
+    ("PUT", "/v1/trust"): MEMBERS,
+    ("GET", "/v1/admin/keys"): STATUS_READERS,
+    ("POST", "/v1/admin/keys/requests"): ADMINISTRATOR,
+    ("POST", "/v1/admin/keys/first-root"): ADMINISTRATOR,
     ("GET", "/v1/admin/nodes"): STATUS_READERS,
     ("GET", "/v1/admin/nodes/storage"): ADMINISTRATOR,
     ("PUT", "/v1/admin/nodes"): ADMINISTRATOR,
@@ -180,7 +185,11 @@ def test_open_round_does_not_reveal_its_secret(pool: LivePool, keys: dict[str, S
     assert secret_hash in digests
     assert secret_hash not in set(map(hash_round_secret, digests))
     node_secrets = NodeDirectory(pool.directory / "pool/node-0").load_secrets()
-    assert not digests & {node_secrets.signing_key, node_secrets.peer_token, *(key.seed.hex() for key in keys.values())}
+    assert not digests & {
+        load_node_keys(pool.directory / "pool/node-0").data_key.secret.hex(),
+        node_secrets.peer_token,
+        *(key.seed.hex() for key in keys.values()),
+    }
 
 
 def test_private_files_are_owner_only(pool: LivePool, keys: dict[str, SigningKey]) -> None:

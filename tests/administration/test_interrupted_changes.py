@@ -15,8 +15,10 @@ from coframe.client.transport import PoolClient
 from coframe.node.health.durability import assess_durability
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.key_changes import KEYS_PATH, KeyStatus
 from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeSet, NodeSetStatus, NodeStorage
 from coframe.protocol.status import STATUS_PATH, Durability, MaintenanceStatus, NodeHealth, NodeStatus
+from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.blobs.status import build_unchecked_status
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 
@@ -35,6 +37,8 @@ class RecodingPool:
     async def handle_request(self, method, target, _reply_type, message=None):
         if target == STATUS_PATH:
             return self.pool_statuses.pop(0) if len(self.pool_statuses) > 1 else self.pool_statuses[0]
+        if target in (KEYS_PATH, TRUST_PATH):  # As in a pool whose nodes share one key.
+            return KeyStatus(None, (), len(self.status.node_set.target)) if target == KEYS_PATH else None
         if target == NODE_STORAGE_PATH:
             if self.storage is None:
                 raise UnavailableError("no node answers")

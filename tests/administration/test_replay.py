@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.alignment import generate_frame
@@ -22,7 +23,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
-from coframe.replay.pool_history import PoolHistory, list_genesis_blobs
+from coframe.replay.pool_history import list_genesis_blobs
 from coframe.replay.verification import ReplaySummary, replay_bundle
 from coframe.site.contributor import Contributor
 from tests.administration.forged_reports import Forgery
@@ -237,7 +238,7 @@ def replace_answer(forgery: Forgery) -> RoundReport:
 
 def sign_commitment_as_pool(forgery: Forgery) -> RoundReport:
     commitment = forgery.report.submissions[0].commitment.message
-    return forgery.change_submission(0, commitment=forgery.key.sign_message(commitment))
+    return forgery.change_submission(0, commitment=SigningKey(bytes(32)).sign_message(commitment))
 
 
 REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
@@ -337,19 +338,19 @@ def test_omitted_record_is_named(
     revisions = tuple(forgery.bundle.revisions[index] for index in revision_indexes)
     results = tuple(forgery.bundle.results[index] for index in result_indexes)
     with pytest.raises(IntegrityError, match=expected):
-        forgery.replay_history(PoolHistory(forgery.bundle.pool, revisions, results))
+        forgery.replay_history(replace(forgery.bundle.history, revisions=revisions, results=results))
 
 
 def test_lost_round_passes_only_when_allowed(pool: LivePool, bundle_directory: Path) -> None:
     forgery, skip = Forgery(pool, 2), Refusal(Reason.ROUND_LOST, "lost")
     data = encode_message(replace(forgery.report, submissions=(), revision=None, skip=skip, metrics=None))
     result = forgery.key.sign_message(replace(forgery.result, report=forgery.store_blob(data), skip=skip))
-    history = PoolHistory(forgery.bundle.pool, forgery.bundle.history.revisions[:3], (result,))
+    history = replace(forgery.bundle.history, revisions=forgery.bundle.history.revisions[:3], results=(result,))
     shutil.rmtree(bundle_directory / "blobs")
     for blob in (*list_genesis_blobs(history), result.message.report):
         get_blob_path(bundle_directory, blob).parent.mkdir(parents=True, exist_ok=True)
         get_blob_path(bundle_directory, blob).write_bytes(forgery.blobs.get(blob) or forgery.bundle.read_blob(blob))
-    manifest = forgery.key.sign_message(BundleManifest(history, forgery.key.public_key))
+    manifest = pool.credentials.key.sign_message(BundleManifest(history, pool.credentials.key.public_key))
     (bundle_directory / MANIFEST_NAME).write_bytes(encode_message(manifest))
     with pytest.raises(IntegrityError, match="rounds 2 were lost in a restore"):
         invoke_command("replay", bundle_directory)
@@ -358,5 +359,7 @@ def test_lost_round_passes_only_when_allowed(pool: LivePool, bundle_directory: P
 
 def test_history_of_another_key_is_refused(pool: LivePool) -> None:
     forgery = Forgery(pool, 1)
-    with pytest.raises(IntegrityError, match="revision 0: invalid_signature"):
+    with pytest.raises(IntegrityError, match="trust chain is invalid: it is of pool"):
         forgery.replay_history(replace(forgery.bundle.history, pool=SigningKey(bytes(32)).public_key))
+    with pytest.raises(IntegrityError, match=r"revision 0: .* has not certified"):
+        forgery.replay_history(replace(forgery.bundle.history, pool=SigningKey(bytes(32)).public_key, trust=UNSET))

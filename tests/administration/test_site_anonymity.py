@@ -48,7 +48,15 @@ COPIERS = ("a-copier", "z-copier")
 OTHER_SITES = (*COPIERS, "b-forger", "c-honest", "d-honest", "x-honest", "y-absent")
 REPORTED_RATIO = 61_803_398
 DASHBOARD_PATHS = ("/", "/dashboard", "/dashboard/rounds", "/dashboard/rounds/1", "/dashboard/sites", "/metrics")
-OTHER_PATHS = ("/health", "/ready", "/v1/capacity", "/dashboard/site?name=x", STATUS_PATH, MEMBER_STATUS_PATH)
+OTHER_PATHS = (
+    "/v1/trust",
+    "/health",
+    "/ready",
+    "/v1/capacity",
+    "/dashboard/site?name=x",
+    STATUS_PATH,
+    MEMBER_STATUS_PATH,
+)
 
 
 class CopyingContributor(Contributor):
@@ -176,7 +184,9 @@ def snapshots(pool: LivePool) -> dict[str, Snapshot]:
 
     reports = pool.call_api(fetch_reports)
     snapshots = {"version 2": take_snapshot(pool, reports)}
-    pool.run_command("upgrade")
+    fingerprint = pool.run_json_command("upgrade")["root_fingerprint"]
+    for path in (pool.directory / "members").glob("*/credentials.json"):
+        pool.run_command("confirm-root", fingerprint, member_directory=path.parent)
     open_gates(pool)
     snapshots["upgraded"] = take_snapshot(pool, reports)
     run_round("y-absent")
@@ -217,6 +227,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     )
     record, revision = snapshot.reports[3].record, snapshot.reports[2].revision
     public = encode_message([record, revision, hash_message(revision)]) + snapshot.replies["GET /v1/member"]
+    public += snapshot.replies["GET /v1/trust"]
     assert {token for token in third & fourth if token not in public} == set()
 
 

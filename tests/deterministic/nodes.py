@@ -138,6 +138,7 @@ class SimulatedPool:
             administrator=self.administrator,
             initial_last_round=0,
             keys=NodeKeys(get_key("pool")),
+            key_store=None,
             peer_token="",
             api_ssl_context=None,
             peer_server_ssl_context=None,

@@ -40,6 +40,7 @@ from coframe.protocol.pool_log import (
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.signatures import SigningKey
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
+from tests.node.node_keys import load_node_keys
 from tests.node.test_api_limits import build_header
 
 BODY = b" " * 1000 + b"{}"
@@ -116,7 +117,7 @@ async def prepare_open_round(pool):
 async def prepare_restore(pool, directory):
     """The pool is restored from a backup without a log. It has the header of revision 1, and lacks its weights."""
     writes = await enroll_writers(pool, RESTORE_ROUTES)
-    key = SigningKey(bytes.fromhex(pool.cluster.get_node_directory(0).load_secrets().signing_key))
+    key = load_node_keys(pool.cluster.get_node_directory(0).path).signer
     genesis = (await pool.administrator.get_head()).message
     manifest, _ = await write_backup(pool.administrator, directory / "backup")
     await pool.cluster.stop()

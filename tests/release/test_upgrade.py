@@ -13,16 +13,20 @@ from msgspec.structs import replace
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.formats.version1.extension import extend_model
+from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.api import RoundStatus
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.encoding import FORMAT_VERSION
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason
+from coframe.protocol.key_changes import FIRST_ROOT_PATH, build_first_root
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.releases import RELEASE
+from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import SigningKey
+from coframe.protocol.trust import UnconfirmedRootError
 from coframe.simulation.genesis import create_open_config
-from tests.administration.live_pool import invoke_command
+from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.release.stored_pool import RELEASES, run_old_node, run_old_site
 
@@ -194,3 +198,30 @@ async def test_site_commands_work_before_the_upgrade(pool):
     async with pool.run_node():
         for command, expected in (("disclosure", "audit answer 2"), ("status", "pending")):
             assert expected in await asyncio.to_thread(invoke_command, "site", command, "-d", pool.site_directory)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_site_waits_without_a_penalty_until_its_operator_confirms_the_root(pool):
+    await pool.finish_old_round()
+    shared_key = NodeDirectory(pool.directory / "pool/node-0").load_secrets().get_shared_key()
+    async with pool.run_node():
+        fingerprint = json.loads(await pool.run_command("upgrade", "--json"))["root_fingerprint"]
+        assert json.loads(await pool.run_command("keys", "--json"))["pool"] == shared_key.public_key
+        await pool.administrator.put_settings(replace(await pool.administrator.get_settings(), last_round=3))
+        await pool.administrator.get_round(after=2, wait_ms=20_000)
+        await pool.upgrade_site()
+        with pytest.raises(UnconfirmedRootError, match="coframe site confirm-root FINGERPRINT"):
+            await pool.site.wait_for_round()
+        await pool.run_command("abort")
+        assert not (await pool.fetch_report(3)).standings
+        arguments = "site", "confirm-root", "--directory", pool.site_directory
+        with pytest.raises(CoframeError, match="nothing was confirmed"):
+            await asyncio.to_thread(invoke_command, *arguments, "0" * 64)
+        await asyncio.to_thread(invoke_command, *arguments, f" {fingerprint.upper()}\n")
+        await pool.run_command("configure", *OPEN_GATES)
+        head = await pool.publish_round(4)
+        with pytest.raises(IntegrityError, match="retired"):
+            await pool.site.pool.verify_signatures(shared_key.sign_message(head))
+        with expect_refusal(Reason.CONFLICT, "already has a root key"):
+            root = build_first_root(PrivateKeys.generate()).message
+            await pool.administrator.request("POST", FIRST_ROOT_PATH, object, root)

@@ -6,8 +6,10 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
@@ -66,7 +68,8 @@ class UpgradedPool:
 
     async def upgrade_format(self) -> None:
         """Do what the changelog asks of the administrator and of the site's operator."""
-        await self.run_command("upgrade")
+        fingerprint = json.loads(await self.run_command("upgrade", "--json"))["root_fingerprint"]
+        await asyncio.to_thread(invoke_command, "site", "confirm-root", fingerprint, "--directory", self.site_directory)
         await self.run_command("configure", *OPEN_GATES)  # The archive's site trains only 8 steps.
 
     async def fetch_report(self, round_number: int) -> RoundReport:
@@ -92,7 +95,8 @@ class UpgradedPool:
     async def run_restored_node(self) -> AsyncIterator[None]:
         """Restore the directory ``backup``, while the site supplies what it holds."""
         arguments = self.directory / "backup", self.directory / "pool", "--output-directory", self.directory / "new"
-        await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
+        options = ["--allow-unsigned"] if Backup(arguments[0]).manifest.signature is UNSET else []
+        await asyncio.to_thread(invoke_command, "pool", "restore", *arguments, *options)
         async with self.run_node("new"):
             yield
 

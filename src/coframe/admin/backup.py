@@ -32,7 +32,8 @@ from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogSegment, LogUpdate, WitnessReport, check_segment
 from coframe.protocol.rounds import Revision, RoundReport
-from coframe.protocol.signatures import Signature, Signed, verify_message
+from coframe.protocol.signatures import Signature, Signed
+from coframe.protocol.trust import TrustRoot
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
@@ -60,21 +61,22 @@ class BackupManifest(HashedMessage, frozen=True):
     has_submissions: bool
     version: Literal[1] = 1
     signature: Signature | UnsetType = UNSET  # The pool's, of a ``BackupState``. Releases before 0.4.0 gave none.
+    signer: Digest | UnsetType = UNSET  # The key of ``signature``, unless that is the pool's ID.
     expired_round: Count | UnsetType = UNSET  # This and the next field are those of ``BackupState``.
     retention_round_count: Count | UnsetType = UNSET
     log: LogSegment | UnsetType = UNSET  # Releases before 0.5.0 had none.
 
-    def verify_signature(self) -> None:
-        """Raise ``IntegrityError`` if the manifest has a signature that does not match."""
+    def verify_signature(self, trust_root: TrustRoot) -> None:
+        """Raise ``IntegrityError`` if the manifest has a signature that no key of the pool has made."""
         if self.signature is not UNSET:
             state = BackupState(
                 self.members, self.settings, self.opened_round, self.expired_round, self.retention_round_count
             )
-            signed = Signed(state, self.signature)
+            signed = Signed(state, self.signature, self.signer)
             try:
-                self.history.trust_root.verify_message(signed)
+                trust_root.verify_stored_message(signed)
                 if self.log is not UNSET:
-                    self.history.trust_root.verify_message(self.log.head)
+                    trust_root.verify_stored_message(self.log.head)
                     check_segment(self.log, self.history.pool)
             except RefusalError as error:
                 raise IntegrityError(
@@ -178,8 +180,8 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
             raise CoframeError(f"{directory} is neither empty nor a backup; choose another directory")
         return 0
     previous = Backup(directory).manifest
-    saved_results = previous.history.results
-    if previous.history.pool != history.pool or history.results[: len(saved_results)] != saved_results:
+    saved_results, results = ([signed.message for signed in item.results] for item in (previous.history, history))
+    if previous.history.pool != history.pool or results[: len(saved_results)] != saved_results:
         raise CoframeError(f"the history in {directory} is not a prefix of this pool's; choose another directory")
     return len(saved_results) if previous.has_submissions or not has_submissions else 0
 
@@ -283,9 +285,10 @@ class _BlobCopier:
         await self.save_blobs(_list_config_blobs(self._directory, config))
 
 
-async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature]:
+async def _fetch_backup_state(client: PoolClient) -> Signed[BackupState]:
     signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
-    return verify_message(signed, client.credentials.identity.pool_id), signed.signature
+    await client.verify_signatures(signed)
+    return signed
 
 
 async def _fetch_log(client: PoolClient) -> LogSegment:
@@ -298,7 +301,7 @@ async def _fetch_log(client: PoolClient) -> LogSegment:
 
 
 async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: bool) -> BackupManifest:
-    state, signature = await _fetch_backup_state(client)
+    state = (signed := await _fetch_backup_state(client)).message
     history = await fetch_history(client)
     with locate_errors(f"this backup could not be restored, so any earlier one in {directory} is unchanged"):
         await asyncio.to_thread(check_chain, history)
@@ -308,7 +311,8 @@ async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: 
         state.settings,
         state.opened_round,
         has_submissions,
-        signature=signature,
+        signature=signed.signature,
+        signer=signed.signer,
         expired_round=state.expired_round,
         retention_round_count=state.retention_round_count,
         log=await _fetch_log(client),  # Last, so that a restore never adopts a log that is behind the history.

@@ -13,14 +13,19 @@ from typing import Self
 import aiohttp
 import psutil
 
-from coframe.admin.pool_directory import list_node_directories
+from coframe.admin.node_certificates import update_node_certificates
+from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, list_node_directories
+from coframe.admin.root_key import get_root_key_path
+from coframe.client.credentials import load_credentials
 from coframe.client.http_session import create_session
+from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses
+from coframe.node.keys.key_files import is_awaiting_certificate
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import is_listed, read_node_set, read_settings, read_settings_file
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, UnavailableError
 
 NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025
@@ -86,6 +91,8 @@ class LocalCluster:
                 cause = "exited; restarted" if index in self._processes else "was added; started"
                 self.start_node(index)
                 events.append(f"node {index} {cause} it as process {self.get_process_id(index)}")
+        with suppress(CoframeError):  # Such as a command that is using the root key. The next call tries again.
+            await self.certify_nodes(range(self.node_count))
         return events
 
     async def __aenter__(self) -> Self:
@@ -204,7 +211,7 @@ class LocalCluster:
         """Return once each of ``node_indices`` (by default, every node) has answered ``GET /ready``."""
         if node_indices is None:
             node_indices = set(range(self.node_count)) - self._list_moved_nodes()
-        pending = set(node_indices)
+        pending = node_indices = set(node_indices)
         deadline = time.monotonic() + timeout_s
         async with create_session(self.get_node_directory(0).load_pool_record().identity, None) as session:
             while pending := pending - await self._find_ready_nodes(session, pending):
@@ -214,6 +221,25 @@ class LocalCluster:
                 if time.monotonic() > deadline:
                     raise self.describe_failure(min(pending), f"is not ready after {timeout_s} s")
                 await asyncio.sleep(POLL_INTERVAL_S)
+        while await self.certify_nodes(node_indices):
+            if time.monotonic() > deadline:
+                raise self.describe_failure(min(node_indices), f"or another has no certified key after {timeout_s} s")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def certify_nodes(self, node_indices: Iterable[int]) -> bool:
+        """Certify the keys of added or restored nodes if ``admin/`` has the root key. Return whether any waited."""
+        admin_directory = self.directory / ADMIN_DIRECTORY_NAME
+        if not (root_key_path := get_root_key_path(admin_directory)).exists() or not any(
+            is_awaiting_certificate(self.get_node_directory(index), index) for index in node_indices
+        ):
+            return False
+        credentials = load_credentials(admin_directory).with_node_urls(
+            tuple(map(self.settings.get_api_url, range(self.node_count)))
+        )
+        with suppress(UnavailableError):
+            async with PoolClient(credentials, ClientOptions(retry_timeout_s=PROBE_TIMEOUT_S)) as client:
+                await update_node_certificates(client, root_key_path)
+        return True
 
     def describe_failure(self, node_index: int, problem: str) -> CoframeError:
         return CoframeError(f"node {node_index} {problem}; {describe_log_tail(self.get_log_path(node_index))}")

@@ -20,6 +20,7 @@ from coframe.protocol.errors import CoframeError
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=5 * 365)
+MAX_CROSS_CERTIFICATE_COUNT = 8  # Each adds 450 bytes to a handshake. A client that misses more needs new credentials.
 VALIDITY_START = datetime(1970, 1, 1, tzinfo=UTC)  # A machine whose clock was reset must still connect.
 
 
@@ -29,25 +30,32 @@ class KeyPair:
 
     certificate: x509.Certificate
     private_key: ec.EllipticCurvePrivateKey
+    # Of a rotated authority, newest first. Clients that trust an earlier authority verify through them.
+    cross_certificates: tuple[x509.Certificate, ...] = ()
 
     @classmethod
     def read_file(cls, path: Path) -> Self:
         data = path.read_bytes()
         try:
-            certificate = x509.load_pem_x509_certificate(data)
+            certificate, *cross_certificates = x509.load_pem_x509_certificates(data)
             private_key = serialization.load_pem_private_key(data, None)
         except (ValueError, TypeError) as error:  # TypeError: the key is encrypted.
             raise CoframeError(f"{path}: expected a PEM certificate and an unencrypted key: {error}") from error
         if not isinstance(private_key, ec.EllipticCurvePrivateKey):
             raise CoframeError(f"{path}: the key is a {type(private_key).__name__}, expected an elliptic-curve key")
-        return cls(certificate, private_key)
+        return cls(certificate, private_key, tuple(cross_certificates))
 
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     def encode_pem(self) -> bytes:
-        return self.encode_certificate() + self.private_key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        chain = b"".join(item.public_bytes(serialization.Encoding.PEM) for item in self.cross_certificates)
+        return (
+            self.encode_certificate()
+            + chain
+            + self.private_key.private_bytes(
+                serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+            )
         )
 
 
@@ -96,6 +104,23 @@ def create_authority(common_name: str) -> KeyPair:
     return KeyPair(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
+def create_successor(authority: KeyPair) -> KeyPair:
+    """Return a new authority that ``authority`` has cross-certified.
+
+    It keeps the name: RFC 5280 does not count a self-issued certificate against the path length, whose limit is 0.
+    """
+    name = str(authority.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+    successor = create_authority(name)
+    authority_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
+    builder = (
+        _start_certificate(name, successor.private_key, is_authority=True)
+        .issuer_name(authority.certificate.subject)
+        .add_extension(authority_key_id, critical=False)
+    )
+    cross_certificates = builder.sign(authority.private_key, hashes.SHA256()), *authority.cross_certificates
+    return KeyPair(successor.certificate, successor.private_key, cross_certificates[:MAX_CROSS_CERTIFICATE_COUNT])
+
+
 def backdate_authority(authority: KeyPair) -> KeyPair:
     """Return ``authority`` with a certificate that starts at ``VALIDITY_START``. Both verify the same certificates."""
     old = authority.certificate
@@ -125,4 +150,4 @@ def issue_certificate(authority: KeyPair, common_name: str, hosts: Iterable[str]
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(authority_key_id, critical=False)
     )
-    return KeyPair(builder.sign(authority.private_key, hashes.SHA256()), private_key)
+    return KeyPair(builder.sign(authority.private_key, hashes.SHA256()), private_key, authority.cross_certificates)

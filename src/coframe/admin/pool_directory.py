@@ -9,9 +9,12 @@ import msgspec
 
 from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
+from coframe.admin.root_key import check_regions, create_root_key, found_trust_chain, get_root_key_path
 from coframe.aggregation.definition import PoolDefinition
-from coframe.client.credentials import Credentials, save_credentials
+from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.formats import get_round_format
+from coframe.node.keys.key_files import ensure_node_key, save_trust_chain
+from coframe.node.keys.key_store import CHAIN_KEY
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
 from coframe.node.ownership import build_owner, write_owner
 from coframe.node.settings import (
@@ -25,7 +28,7 @@ from coframe.node.settings import (
 )
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import Bytes, encode_message
+from coframe.protocol.encoding import Bytes, encode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
@@ -38,7 +41,6 @@ ADMINISTRATOR_NAME = "admin"
 ADMIN_DIRECTORY_NAME = "admin"
 AUTHORITY_DIRECTORY_NAME = "authority"
 INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated command write its output directory again.
-SIGNED_BACKUPS_FILE_NAME = ".coframe-signed-backups"  # In a credentials directory: the pool signs its backups.
 
 
 class Authorities(NamedTuple):
@@ -91,12 +93,17 @@ def read_target_settings(pool_directory: Path, node_count: int | None = None) ->
     return [msgspec.structs.replace(read_settings_file(path), nodes=target) for path in paths]
 
 
+def issue_api_certificate(settings: NodeSettings, authority: KeyPair, other_hosts: Sequence[str] = ()) -> KeyPair:
+    hosts = [settings.address.host, *other_hosts, *(settings.api_aliases or ())]
+    return issue_certificate(authority, f"node-{settings.node_index}", hosts, is_client=False)
+
+
 def issue_node_certificates(
     directory: NodeDirectory, settings: NodeSettings, authorities: Authorities, other_hosts: Sequence[str] = ()
 ) -> None:
     """Write new API and node key pairs, which are also valid for ``other_hosts``."""
     name, hosts = f"node-{settings.node_index}", list(dict.fromkeys([settings.address.host, *other_hosts]))
-    api_key_pair = issue_certificate(authorities.api, name, [*hosts, *(settings.api_aliases or ())], is_client=False)
+    api_key_pair = issue_api_certificate(settings, authorities.api, other_hosts)
     node_key_pair = issue_certificate(authorities.node, name, hosts, is_client=True)
     write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_key_pair_path, node_key_pair.encode_pem(), PRIVATE_FILE_MODE)
@@ -125,12 +132,6 @@ def claim_blob_directory(directory: NodeDirectory, node_index: int) -> None:
     """The node claims its other volumes itself, so a copy of this directory never relabels another pool's metadata."""
     create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)
     write_owner(directory.blobs_directory, build_owner(directory, node_index))
-
-
-def record_signed_backups(credentials_directory: Path) -> None:
-    """Whoever can write a backup can remove its signature, so a restore must know of it from another source."""
-    if not (path := credentials_directory / SIGNED_BACKUPS_FILE_NAME).exists():
-        write_file_atomically(path, b"", PRIVATE_FILE_MODE)
 
 
 def check_empty_directory(directory: Path) -> None:
@@ -183,38 +184,45 @@ def create_pool(
     addresses: Sequence[NodeAddress] | None = None,
     options: NodeOptions | Sequence[NodeOptions] | None = None,
     last_round: int | None = None,
+    regions: Sequence[str] = (),
 ) -> Credentials:
     """Write ``node-I/``, ``admin/`` and ``authority/`` in ``directory``, and return the administrator's credentials.
 
     Without ``addresses``, the nodes get free loopback ports. ``options`` is one value for all nodes, or one for each.
+    Without ``regions``, each node is its own region.
     """
     check_empty_directory(directory)
     get_round_format(definition.config.version).check_config(definition.config)
     all_settings = build_node_settings(node_count, tls, addresses, options)
-    pool_key, administrator_key = SigningKey.generate(), SigningKey.generate()
-    authorities = Authorities(
-        create_authority(f"Coframe API authority {pool_key.public_key[:16]}"), create_node_authority()
-    )
-    identity = PoolIdentity(
-        pool_id=pool_key.public_key,
-        node_urls=tuple(settings.get_api_url(settings.node_index) for settings in all_settings),
-        ca_certificate=authorities.api.encode_certificate().decode() if tls else None,
-    )
+    check_regions(regions, node_count)
+    admin_directory, administrator_key = directory / ADMIN_DIRECTORY_NAME, SigningKey.generate()
+    create_directory(directory)
+    create_directory(admin_directory, PRIVATE_DIRECTORY_MODE)
+    directory_id = create_root_key(root_key_path := get_root_key_path(admin_directory), regions)
+    authorities = Authorities(create_authority(f"Coframe API authority {directory_id[:16]}"), create_node_authority())
+    ca_certificate = authorities.api.encode_certificate().decode() if tls else None
     genesis, blobs = build_genesis(definition)
+    node_directories = [NodeDirectory(get_node_directory(directory, index)) for index in range(node_count)]
+    node_keys = dict(enumerate(map(ensure_node_key, node_directories)))
+    nonces = directory_id, secrets.token_hex(32)
+    chain = found_trust_chain(root_key_path, hash_message(genesis), nonces, node_keys, ca_certificate)
+    identity = PoolIdentity(
+        pool_id=chain.pool_id,
+        node_urls=tuple(settings.get_api_url(settings.node_index) for settings in all_settings),
+        ca_certificate=ca_certificate,
+    )
     administrator = Member(ADMINISTRATOR_NAME, Role.ADMINISTRATOR, administrator_key.public_key)
     record = PoolRecord(identity, genesis, administrator, last_round)
-    node_secrets = NodeSecrets(pool_key.seed.hex(), secrets.token_hex(32))
+    node_secrets = NodeSecrets(None, secrets.token_hex(32))
 
-    create_directory(directory)
     authorities.save(directory)
-    for settings in all_settings:
-        node_directory = NodeDirectory(get_node_directory(directory, settings.node_index))
+    for node_directory, settings in zip(node_directories, all_settings, strict=True):
+        save_trust_chain(node_directory, chain)
         write_node_directory(node_directory, settings, record, node_secrets, authorities)
         claim_blob_directory(node_directory, settings.node_index)
-        write_initial_records(node_directory, InitialRecords({}))
+        write_initial_records(node_directory, InitialRecords({CHAIN_KEY: encode_message(chain).decode()}))
         for blob, data in blobs.items():
             store_local_blob(node_directory.blobs_directory, blob, data)
-    credentials = Credentials(identity, ADMINISTRATOR_NAME, administrator_key)
-    save_credentials(directory / ADMIN_DIRECTORY_NAME, credentials)
-    record_signed_backups(directory / ADMIN_DIRECTORY_NAME)
+    save_credentials(admin_directory, Credentials(identity, ADMINISTRATOR_NAME, administrator_key))
+    (credentials := load_credentials(admin_directory)).trust_store.adopt_chain(chain)
     return credentials

@@ -15,18 +15,18 @@ from coframe.admin.pool_directory import (
     ADMIN_DIRECTORY_NAME,
     AUTHORITY_DIRECTORY_NAME,
     INCOMPLETE_MARKER_NAME,
-    SIGNED_BACKUPS_FILE_NAME,
     check_empty_directory,
     claim_blob_directory,
     create_node_authority,
     load_authorities,
     read_target_settings,
-    record_signed_backups,
     write_node_directory,
 )
 from coframe.admin.restored_blobs import BlobPlacement
-from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.admin.root_key import RootKeyFile, get_root_key_path, read_root_key
+from coframe.client.credentials import Credentials, confirm_root, load_credentials, save_credentials
 from coframe.client.log_file import LogFile
+from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
@@ -36,13 +36,14 @@ from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
-from coframe.protocol.encoding import Message, decode_message, encode_message
+from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
-from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LogSegment, WitnessLog
 from coframe.protocol.signatures import SigningKey
+from coframe.protocol.trust import TrustRoot
+from coframe.replay.history_checks import locate_errors
 from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.files import (
     PRIVATE_FILE_MODE,
@@ -50,8 +51,7 @@ from coframe.storage.files import (
     fsync_directory,
     write_files,
 )
-
-FIRST_SIGNING_FORMAT_VERSION = 4  # It needs release 0.4.0, the first that signs backups.
+from coframe.storage.record_file import write_record
 
 
 def _choose_administrator(members: Collection[Member], credentials: Credentials) -> tuple[Credentials, Member]:
@@ -75,14 +75,17 @@ def _choose_log(backup: Backup, stored: WitnessLog) -> LogSegment | None:
     )
 
 
-def _has_signing_format(backup: Backup) -> bool:
-    """Return whether a signed revision in ``backup`` has a format version that no release without signatures runs.
-
-    The writer of a backup can truncate its history, but not replace revision 0, which names the first configuration.
-    """
-    revisions = [signed.message for signed in backup.manifest.history.revisions]
-    first_config = decode_message(backup.read_blob(revisions[0].config), PoolConfig)
-    return max(first_config.version, revisions[-1].version) >= FIRST_SIGNING_FORMAT_VERSION
+def _choose_trust_root(backup: Backup, credentials: Credentials, root_key: RootKeyFile | None) -> TrustRoot:
+    """Return the newest chain. Whoever can write a backup can replace its chain, so that must continue the others."""
+    trust_root = credentials.trust_root
+    if root_key is not None and trust_root.chain is None and root_key.record.chain is not None:
+        trust_root = TrustRoot.from_confirmed_chain(trust_root.pool_id, root_key.record.chain)
+    with locate_errors(str(backup.directory)):
+        for chain in (root_key.record.chain if root_key else None, backup.manifest.history.trust or None):
+            trust_root = trust_root.adopt_chain(chain)
+        for signed in backup.manifest.history.revisions[-1:]:
+            trust_root.verify_stored_message(signed)
+    return trust_root
 
 
 def build_initial_records(
@@ -165,13 +168,14 @@ def restore_pool(
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
     if record.identity.pool_id != pool:
         raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.pool_id}")
-    backup.manifest.verify_signature()
-    has_marker = (pool_directory / ADMIN_DIRECTORY_NAME / SIGNED_BACKUPS_FILE_NAME).exists()
-    expects_signature = has_marker or _has_signing_format(backup)
-    if backup.manifest.signature is UNSET and expects_signature and not allows_unsigned:
+    admin_directory = pool_directory / ADMIN_DIRECTORY_NAME
+    root_key = read_root_key(get_root_key_path(admin_directory))
+    trust_root = _choose_trust_root(backup, load_credentials(admin_directory), root_key)
+    backup.manifest.verify_signature(trust_root)
+    if backup.manifest.signature is UNSET and not allows_unsigned:
         raise CoframeError(
-            f"this pool signs its backups, but {backup.directory} has no signature, so its members and settings may "
-            "have been changed; if a release before 0.4.0 wrote it, pass --allow-unsigned"
+            f"{backup.directory} has no signature, so its members and settings may have been changed; "
+            "if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
     all_settings = read_target_settings(pool_directory, node_count)
     stored_log = LogFile(pool_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).read_log()
@@ -195,10 +199,15 @@ def restore_pool(
     authorities.save(output_directory)
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
     save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
-    if expects_signature or backup.manifest.signature is not UNSET:
-        record_signed_backups(output_directory / ADMIN_DIRECTORY_NAME)
+    if trust_root.chain is not None:
+        restored = load_credentials(output_directory / ADMIN_DIRECTORY_NAME)
+        confirm_root(restored, trust_root.chain, trust_root.chain.list_fingerprints()[-1])
+    if root_key is not None:
+        write_record(get_root_key_path(output_directory / ADMIN_DIRECTORY_NAME), root_key.record)
     LogFile(output_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
     for directory, settings in zip(directories, all_settings, strict=True):
+        if trust_root.chain is not None:  # Each node generates a new key, which `pool reconcile` certifies.
+            save_trust_chain(directory, trust_root.chain)
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_blob_directory(directory, settings.node_index)
     (output_directory / INCOMPLETE_MARKER_NAME).unlink()

@@ -18,6 +18,7 @@ from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TrustChain
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import describe_discontinuity
 from coframe.replay.history_checks import is_blob_missing
@@ -30,6 +31,7 @@ from coframe.replay.member_replay import (
 )
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
 from coframe.storage.files import read_message_file
+from coframe.storage.record_file import read_record
 
 RETRY_DELAY_S = 5.0
 MAX_BATCH_ROUND_COUNT = 32  # With --follow, an auditor cosigns after each batch, and a failure repeats the batch.
@@ -42,6 +44,7 @@ def replay_history(
     last_round: int | None,
     is_following: bool,
     pool_key: str | None,
+    trust_chain_path: Path | None,
     head_hash: str | None,
     auditor_keys: Sequence[str],
     cosignature_paths: Sequence[Path],
@@ -57,7 +60,8 @@ def replay_history(
     if last_round is not None and last_round < first_round:
         raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
     cosignatures = [read_message_file(path, Signed[Cosignature]) for path in cosignature_paths]
-    expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds)
+    trust_chain = read_record(trust_chain_path, TrustChain) if trust_chain_path else None
+    expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds, trust_chain)
     start = first_round
 
     async def replay_offline() -> None:

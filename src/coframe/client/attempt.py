@@ -12,7 +12,7 @@ import aiohttp
 from yarl import URL
 
 from coframe.client.credentials import Credentials
-from coframe.client.http_session import NETWORK_ERRORS, create_session, transport_observer
+from coframe.client.http_session import NETWORK_ERRORS, create_session, get_ssl_context, transport_observer
 from coframe.client.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.replies import decode_reply
@@ -174,8 +174,9 @@ class Attempt:
         url = URL(self.node_url + request.target, encoded=True)
         self.expected_wait_s, self._active_at = _get_expected_wait(url), time.monotonic()
         session, middlewares = self._client.get_session(), self._client.options.middlewares
+        ssl = get_ssl_context(credentials.trust_store.get_ca_certificate(credentials.identity.ca_certificate))
         async with session.request(
-            request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares
+            request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares, ssl=ssl
         ) as response:
             exchange.status, self._active_at = response.status, time.monotonic()
             self._check_request_digest(response, compute_request_digest(headers["Authorization"]))

@@ -10,6 +10,7 @@ import aiohttp
 import structlog
 
 from coframe.client.attempt import Attempt, ClientState, ProxyLimitError
+from coframe.client.chain_exchange import exchange_chains
 from coframe.client.credentials import Credentials
 from coframe.client.requests import ClientOptions, Request
 from coframe.client.watchdog import IdleConnectionError, StallError, Watchdog
@@ -91,6 +92,11 @@ class Connection(ClientState):
 
     async def run_operation(self, operation: Callable[[Attempt], Awaitable[T]]) -> T:
         """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason."""
+
+        async def run_with_exchange(attempt: Attempt) -> T:
+            await exchange_chains(attempt, self.credentials.trust_store, reply := await operation(attempt))
+            return reply
+
         errors: dict[str, RefusalError] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
@@ -100,7 +106,7 @@ class Connection(ClientState):
             attempt = Attempt(self, self.node_index, self.node_urls[self.node_index])
             try:
                 # Each stall doubles the timeouts, so that an operation completes on a cluster that is only slow.
-                return await self._watchdog.supervise_attempt(attempt, operation, 2 ** min(stall_count, 4))
+                return await self._watchdog.supervise_attempt(attempt, run_with_exchange, 2 ** min(stall_count, 4))
             except RefusalError as error:
                 if not error.reason.is_retryable:
                     raise

@@ -1,19 +1,22 @@
 """A member's private key and the identity of its pool, stored in one owner-only file."""
 
+import dataclasses
 import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
 from msgspec.structs import replace
 
+from coframe.client.trust_store import TrustStore
 from coframe.protocol.encoding import Digest, Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import MemberName, PoolIdentity
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.trust import TrustRoot
+from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
@@ -30,13 +33,28 @@ class Credentials:
     identity: PoolIdentity
     name: str
     key: SigningKey
+    directory: Path | None = field(default=None, compare=False)  # Where they were loaded from.
+
+    @cached_property
+    def trust_store(self) -> TrustStore:
+        def read_fingerprint() -> str | None:
+            if self.directory is None or not (self.directory / CREDENTIALS_FILE_NAME).exists():
+                return None
+            return load_credentials(self.directory).identity.root_fingerprint or None
+
+        return TrustStore(self.identity, self.directory, read_fingerprint)
 
     @property
     def trust_root(self) -> TrustRoot:
-        return TrustRoot(self.identity.pool_id)
+        return self.trust_store.trust_root
+
+    @property
+    def current_identity(self) -> PoolIdentity:
+        """``identity`` with the newest root and API authority."""
+        return self.trust_store.update_identity(self.identity)
 
     def with_node_urls(self, node_urls: tuple[str, ...]) -> "Credentials":
-        return Credentials(replace(self.identity, node_urls=node_urls), self.name, self.key)
+        return Credentials(replace(self.current_identity, node_urls=node_urls), self.name, self.key, self.directory)
 
 
 class _StoredCredentials(Message, frozen=True):
@@ -80,4 +98,16 @@ def load_credentials(directory: Path, file_name: str = CREDENTIALS_FILE_NAME) ->
         stored = read_message_file(path, _StoredCredentials)
     except OSError as error:
         raise CoframeError(f"cannot read credentials from {path}: {error.strerror}") from error
-    return Credentials(stored.identity, stored.name, SigningKey(bytes.fromhex(stored.private_key)))
+    return Credentials(stored.identity, stored.name, SigningKey(bytes.fromhex(stored.private_key)), directory)
+
+
+def confirm_root(credentials: Credentials, chain: TrustChain, fingerprint: str) -> None:
+    """Trust ``chain`` from now on. Raises ``RefusalError`` unless it is valid and has a root with ``fingerprint``."""
+    TrustRoot(credentials.identity.pool_id, fingerprint).adopt_chain(chain)
+    if (directory := credentials.directory) is not None:
+        with lock_credentials(directory):
+            stored = load_credentials(directory)
+            identity = replace(stored.identity, root_fingerprint=fingerprint)
+            save_credentials(directory, Credentials(identity, stored.name, stored.key))
+    credentials.trust_store.trust_root = dataclasses.replace(credentials.trust_root, fingerprint=fingerprint)
+    credentials.trust_store.adopt_chain(chain)

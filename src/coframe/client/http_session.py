@@ -48,8 +48,10 @@ def measure_receive_idle_time(connection: socket.socket | None) -> float:
 
 
 @cache
-def _create_ssl_context(ca_certificate: str) -> ssl.SSLContext:
-    """Return a context that trusts only the pool's CA."""
+def get_ssl_context(ca_certificate: str | None) -> ssl.SSLContext | bool:
+    """Return a context that trusts only the pool's CA, or aiohttp's default for a pool without TLS."""
+    if ca_certificate is None:
+        return True
     context = ssl.create_default_context(cadata=ca_certificate)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     return context
@@ -72,7 +74,7 @@ def create_session(
     identity: PoolIdentity, proxy: str | None, no_proxy: str = "", max_unsent_bytes: int | None = None
 ) -> aiohttp.ClientSession:
     """Return a session with no timeout and no connection limit; its callers detect stalls themselves."""
-    context = True if identity.ca_certificate is None else _create_ssl_context(identity.ca_certificate)
+    context = get_ssl_context(identity.ca_certificate)
     socket_factory = partial(_create_socket, max_unsent_bytes)
 
     class NodeRequest(aiohttp.ClientRequest):

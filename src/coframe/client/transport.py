@@ -11,6 +11,7 @@ import structlog
 from blake3 import blake3
 
 from coframe.client.attempt import Attempt
+from coframe.client.chain_exchange import CHAIN_REPLY_TYPE, verify_node_signature
 from coframe.client.connection import Connection
 from coframe.client.credentials import Credentials
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
@@ -37,6 +38,7 @@ from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TRUST_PATH, TrustChain, TrustRoot
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
@@ -56,7 +58,6 @@ class PoolClient:
 
     def __init__(self, credentials: Credentials, options: ClientOptions | None = None) -> None:
         self.credentials = credentials
-        self.trust_root = credentials.trust_root
         self.connection = Connection(credentials, options or ClientOptions())
 
     async def __aenter__(self) -> Self:
@@ -72,6 +73,20 @@ class PoolClient:
         """Send ``message`` as JSON to any endpoint and decode the reply. Signatures in it are not verified."""
         reply: T = await self._send_request(Request(method, target, reply_type, message))
         return reply
+
+    @property
+    def trust_root(self) -> TrustRoot:
+        """Each signed reply brings it up to date."""
+        return self.credentials.trust_root
+
+    async def fetch_trust_chain(self) -> TrustChain | None:
+        """Return a node's chain without verifying it."""
+        chain: TrustChain | None = await self.request("GET", TRUST_PATH, CHAIN_REPLY_TYPE)
+        return chain
+
+    async def update_trust_root(self) -> TrustRoot:
+        self.credentials.trust_store.adopt_chain(await self.fetch_trust_chain())
+        return self.trust_root
 
     async def join_pool(self, token: str) -> Member:
         return await self.request("POST", "/v1/join", Member, JoinRequest(token))
@@ -297,10 +312,7 @@ class PoolClient:
         """Raise ``IntegrityError`` unless keys that are valid now signed ``messages``."""
         for signed in messages:
             if signed is not None:
-                try:
-                    self.trust_root.verify_message(signed)
-                except RefusalError as error:
-                    raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
+                verify_node_signature(self.credentials.trust_store, signed)
 
 
 def _build_commitment_request(commitment: Signed[Commitment]) -> Request:

@@ -165,7 +165,7 @@ class Witness:
         def apply_change(log: WitnessLog) -> WitnessLog:
             updated = apply_update(log, update)
             for discontinuity in list_new_discontinuities(log, updated):
-                self._pool.trust_root.verify_root_message(discontinuity)
+                self._pool.trust_root.verify_root_message(discontinuity, admits_earlier_roots=True)
             return updated
 
         async with self._store_lock:

@@ -28,7 +28,8 @@ def describe_invalid_certificate(paths: Iterable[Path], period: timedelta = time
         except (OSError, ValueError) as error:
             return f"cannot read a certificate from {path}: {error}"
         # During a rotation, the file of trusted authorities has the old and the new one.
-        certificate = max(certificates, key=lambda item: item.not_valid_after_utc)
+        is_authority = certificates[0].subject == certificates[0].issuer
+        certificate = max(certificates, key=lambda item: item.not_valid_after_utc) if is_authority else certificates[0]
         if certificate.not_valid_before_utc > now:
             return f"the certificate in {path} {NOT_YET_VALID} until {certificate.not_valid_before_utc:%F %R} UTC"
         expiries.append((certificate.not_valid_after_utc, path))

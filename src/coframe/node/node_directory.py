@@ -17,6 +17,7 @@ from coframe.protocol.encoding import Count, Digest, Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
+from coframe.protocol.signatures import SigningKey
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 _LOADED_KEY_PAIRS: WeakKeyDictionary[ssl.SSLContext, tuple[Path, bytes]] = WeakKeyDictionary()
@@ -34,9 +35,12 @@ class PoolRecord(Message, frozen=True):
 
 
 class NodeSecrets(Message, frozen=True):
-    signing_key: Digest  # The seed of the pool's Ed25519 key.
+    signing_key: Digest | None  # The seed of the key that the nodes of a pool from before release 0.5.0 shared.
     peer_token: Digest
     version: Literal[1] = 1
+
+    def get_shared_key(self) -> SigningKey | None:
+        return None if self.signing_key is None else SigningKey(bytes.fromhex(self.signing_key))
 
     def __repr__(self) -> str:
         return "NodeSecrets(<redacted>)"
@@ -66,6 +70,19 @@ class NodeDirectory:
     @property
     def secrets_path(self) -> Path:
         return self.keys_directory / "secrets.json"
+
+    @property
+    def node_key_path(self) -> Path:
+        """The node writes it, so no copy of the directory that the administrator has made contains it."""
+        return self.keys_directory / "node-key.json"
+
+    @property
+    def node_key_copy_path(self) -> Path:
+        return self.keys_directory / "node-key.copy.json"
+
+    @property
+    def trust_chain_path(self) -> Path:
+        return self.keys_directory / "trust.json"
 
     @property
     def api_key_pair_path(self) -> Path:

@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node.etcd.supervisor_calls import ReplicaFallback
+from coframe.node.keys.key_store import KeyStore, open_key_store
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, load_settings, read_node_set, read_settings
@@ -17,7 +18,6 @@ from coframe.node.state.node_set import fence_worker
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.rounds import Revision
-from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import BlobStore, PeerNetwork
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.checksums import ChecksumStore, Records
@@ -40,6 +40,7 @@ class NodeRuntime:
     administrator: Member
     initial_last_round: int | None
     keys: NodeKeys
+    key_store: KeyStore
     peer_token: str = field(repr=False)
     api_ssl_context: ssl.SSLContext | None
     peer_server_ssl_context: ssl.SSLContext | None
@@ -91,19 +92,23 @@ async def open_runtime(node_directory: Path) -> AsyncIterator[NodeRuntime]:
     async with (
         open_metadata(directory) as metadata,
         BlobStore(directory.blobs_directory, network, settings.storage) as blobs,
+        AsyncExitStack() as stack,
     ):
         fence_worker(metadata, node_set)
+        key_store = await stack.enter_async_context(open_key_store(directory, settings.node_index, metadata))
+        pool_id = key_store.keys.trust_root.pool_id
         yield NodeRuntime(
             directory=node_directory,
             data_directory=directory.data_directory,
             settings=settings,
             metadata=metadata,
             blobs=blobs,
-            identity=replace(record.identity, node_urls=node_set.list_api_urls(settings.tls)),
+            identity=replace(record.identity, pool_id=pool_id, node_urls=node_set.list_api_urls(settings.tls)),
             genesis=record.genesis,
             administrator=record.administrator,
             initial_last_round=record.initial_last_round,
-            keys=NodeKeys(SigningKey(bytes.fromhex(secrets.signing_key))),
+            keys=key_store.keys,
+            key_store=key_store,
             peer_token=secrets.peer_token,
             api_ssl_context=directory.create_api_context() if settings.tls else None,
             peer_server_ssl_context=network.server_ssl_context,

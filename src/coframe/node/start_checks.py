@@ -11,7 +11,6 @@ from coframe.node.settings import (
 )
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
-from coframe.protocol.signatures import SigningKey
 
 
 def _check_addresses(directory: NodeDirectory, settings: NodeSettings) -> None:
@@ -38,6 +37,6 @@ def _check_certificate(directory: NodeDirectory, settings: NodeSettings) -> None
 def check_node_files(directory: NodeDirectory, settings: NodeSettings) -> None:
     _check_addresses(directory, settings)
     _check_certificate(directory, settings)
-    actual = SigningKey(bytes.fromhex(directory.load_secrets().signing_key)).public_key
-    if actual != (expected := directory.load_pool_record().identity.pool_id):
+    shared_key, expected = directory.load_secrets().get_shared_key(), directory.load_pool_record().identity.pool_id
+    if shared_key is not None and (actual := shared_key.public_key) != expected:
         raise CoframeError(f"{directory.secrets_path} has the key of pool {actual}, expected that of pool {expected}")

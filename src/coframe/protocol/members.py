@@ -40,6 +40,7 @@ class PoolIdentity(Message, frozen=True):
     node_urls: tuple[str, ...]
     ca_certificate: str | None  # PEM; None if the pool runs without TLS.
     version: Literal[1] = 1
+    root_fingerprint: Digest | UnsetType = UNSET  # Of a root that the pool's trust chain must contain.
 
 
 class KeyChange(Message, frozen=True):

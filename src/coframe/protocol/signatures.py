@@ -1,24 +1,36 @@
 """Ed25519 signatures on messages."""
 
 import secrets
-from typing import Annotated, Generic, Self, TypeVar
+from collections.abc import Sequence
+from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
-from coframe.protocol.encoding import HashedMessage, Message, hash_message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 
+MAX_SIGNER_COUNT = 32
+
 Signature = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{128}\Z")]
+TrustVersion = tuple[Count, Count]
+"""The numbers of a trust chain's newest root and of its key set."""
 MessageT = TypeVar("MessageT", bound=HashedMessage)
 
 
 class Signed(Message, Generic[MessageT], frozen=True):
-    """``signature`` signs the 32 bytes of ``hash_message(message)``."""
+    """Each signature signs the 32 bytes of ``hash_message(message)``. A member's message has no optional field."""
 
     message: MessageT
     signature: Signature
+    signer: Digest | UnsetType = UNSET  # The key of ``signature``: a node's or a root's.
+    other_signatures: Annotated[dict[Digest, Signature], msgspec.Meta(max_length=MAX_SIGNER_COUNT - 1)] | UnsetType = (
+        UNSET
+    )
+    trust_version: TrustVersion | UnsetType = UNSET  # Not signed. It tells a verifier to fetch a newer trust chain.
 
 
 class SigningKey:
@@ -40,19 +52,49 @@ class SigningKey:
 class Signer:
     """Signs for the pool. Two nodes' signatures of one message differ, so compare messages, never ``Signed`` values."""
 
-    def __init__(self, key: SigningKey) -> None:
-        self._key = key
+    def __init__(self, key: SigningKey, trust_version: TrustVersion | UnsetType = UNSET) -> None:
+        """``trust_version`` is that of the chain that certifies a node's ``key``."""
+        self._key, self._trust_version = key, trust_version
 
     def sign_message(self, message: MessageT) -> Signed[MessageT]:
-        return self._key.sign_message(message)
+        signed = self._key.sign_message(message)
+        return replace(signed, signer=self._key.public_key, trust_version=self._trust_version)
+
+
+def _get_signatures(signed: Signed[Any], default_signer: str = "") -> dict[str, str]:
+    return (signed.other_signatures or {}) | {signed.signer or default_signer: signed.signature}
+
+
+def merge_signatures(items: Sequence[Signed[MessageT]]) -> Signed[MessageT]:
+    """Return the message that ``Signer`` objects have signed in ``items``, with all of their signatures."""
+    signatures = {key: value for item in items for key, value in _get_signatures(item).items()}
+    others = {key: value for key, value in signatures.items() if key != items[0].signer}
+    return replace(items[0], other_signatures=others or UNSET)
+
+
+def _check_signature(message: HashedMessage, digest: bytes, public_key: str, signature: str) -> None:
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(bytes.fromhex(signature), digest)
+    except (InvalidSignature, ValueError) as error:
+        cause = f"the signature on {type(message).__name__} does not match public key {public_key}"
+        raise RefusalError(Reason.INVALID_SIGNATURE, cause) from error
+
+
+def list_signers(signed: Signed[Any], default_signer: str = "") -> set[str]:
+    """Return the keys that signed the message. Raises ``RefusalError`` if any signature does not match.
+
+    Releases before 0.5.0 named no signer, so their signature is verified with ``default_signer``.
+    """
+    signatures, digest = _get_signatures(signed, default_signer), bytes.fromhex(hash_message(signed.message))
+    for public_key, signature in signatures.items():
+        _check_signature(signed.message, digest, public_key, signature)
+    return set(signatures)
 
 
 def verify_message(signed: Signed[MessageT], public_key: str) -> MessageT:
-    """Return the message. Raises ``RefusalError`` with ``INVALID_SIGNATURE`` unless ``public_key`` signed it."""
-    try:
-        verifier = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
-        verifier.verify(bytes.fromhex(signed.signature), bytes.fromhex(hash_message(signed.message)))
-    except (InvalidSignature, ValueError) as error:
-        message = f"the signature on {type(signed.message).__name__} does not match public key {public_key}"
-        raise RefusalError(Reason.INVALID_SIGNATURE, message) from error
+    """Return a member's message. Raises ``RefusalError`` with ``INVALID_SIGNATURE`` unless ``public_key`` signed it."""
+    if (signed.signer, signed.other_signatures, signed.trust_version) != (UNSET, UNSET, UNSET):
+        cause = f"the signature on {type(signed.message).__name__} has fields that only the pool's signatures have"
+        raise RefusalError(Reason.INVALID_SIGNATURE, cause)
+    _check_signature(signed.message, bytes.fromhex(hash_message(signed.message)), public_key, signed.signature)
     return signed.message

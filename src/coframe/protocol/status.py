@@ -81,6 +81,8 @@ class NodeStatus(Struct, frozen=True):
     is_slow: bool = False  # The other nodes leave it out until it keeps up again.
     release: str | None = None  # None if the node did not answer.
     is_restarting: bool = False  # A restart of the workers explains that it is slow or down, or has a storage error.
+    region: str | None = None
+    has_certified_key: bool = True  # If not, it serves no site.
 
     @property
     def is_available(self) -> bool:
@@ -92,6 +94,8 @@ class NodeStatus(Struct, frozen=True):
 
     @property
     def description(self) -> str:
+        if self.is_available and not self.has_certified_key:
+            return f"{self.state}, no certified key"
         if self.is_restarting:
             return f"{self.state}, starting" if self.is_available else "restarting"
         return f"{self.state}, slow" if self.is_slow and self.is_available else self.state

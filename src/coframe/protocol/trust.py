@@ -1,24 +1,245 @@
-"""The keys that may sign for a pool."""
+"""The chain of statements from a pool's ID to the keys that may sign for it. ``docs/formats/keys.md`` specifies it.
 
+Roots rotate by the rules of The Update Framework: root N + 1 needs a threshold of the keys of root N and of its own,
+and a verifier never returns to a lower number. Nothing expires, so no clock decides whether a signature is valid.
+"""
+
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
+from typing import Annotated, Any, Literal
 
-from coframe.protocol.signatures import MessageT, Signed, verify_message
+import msgspec
+
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, hash_message
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.sealing import PublicKeys
+from coframe.protocol.signatures import MessageT, Signed, TrustVersion, list_signers
+
+TRUST_PATH = "/v1/trust"
+MAX_CHAIN_SIZE = 3 << 20  # One metadata record.
+MAX_ROOT_COUNT = 1024
+REGION_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+
+RegionName = Annotated[str, msgspec.Meta(pattern=REGION_PATTERN)]
+
+
+class RootStatement(HashedMessage, frozen=True):
+    """The offline keys that certify the nodes' keys. Its hash is the root's fingerprint."""
+
+    hash_domain = "RootStatement"
+
+    number: PositiveCount
+    previous_hash: Digest | None  # None in root 1.
+    keys: tuple[PublicKeys, ...]
+    threshold: PositiveCount = 1  # How many of ``keys`` must sign.
+    version: Literal[5] = 5
+
+
+class PoolOrigin(HashedMessage, frozen=True):
+    """Its hash is the ID of a pool that was founded with a root."""
+
+    hash_domain = "PoolOrigin"
+
+    root_hash: Digest
+    genesis_hash: Digest
+    nonces: tuple[Digest, ...]  # The ID of the pool's directories, and then the founders' nonces.
+    version: Literal[5] = 5
+
+
+class NodeCertificate(Message, frozen=True):
+    region: RegionName
+    keys: PublicKeys | None  # None while the node may not sign.
+
+
+class RevokedKey(Message, frozen=True):
+    node_index: Count
+    region: RegionName | None  # None if the node only offered the key, which was never valid.
+    key_set_number: PositiveCount  # The first key set without the key.
+
+
+class KeySet(HashedMessage, frozen=True):
+    """Signed by the newest root. Each key set replaces the previous one."""
+
+    hash_domain = "KeySet"
+
+    pool: Digest
+    root_hash: Digest
+    number: PositiveCount
+    nodes: tuple[NodeCertificate, ...]  # By node index.
+    revoked_keys: dict[Digest, RevokedKey]
+    api_authority: str | None  # PEM; None if the pool runs without TLS.
+    data_key_version: PositiveCount
+    sealed_secrets: dict[Digest, bytes]  # A ``KeySetSecrets`` for each root key and node key, by signing key.
+    # Keys that were replaced while the pool recovered. They signed the log that the sites hold.
+    recovery_keys: tuple[Digest, ...] = ()
+    region_threshold: PositiveCount = 1  # The ``region_count`` that a decision of the pool needs.
+    version: Literal[5] = 5
+
+    def get_node_keys(self, node_index: int) -> PublicKeys | None:
+        return self.nodes[node_index].keys if node_index < len(self.nodes) else None
+
+
+class TrustChain(Message, frozen=True):
+    """Public and self-contained: it may be accepted from anyone."""
+
+    origin: PoolOrigin | None  # None if the pool's ID is the key that its nodes shared, which has signed root 1.
+    roots: Annotated[tuple[Signed[RootStatement], ...], msgspec.Meta(min_length=1, max_length=MAX_ROOT_COUNT)]
+    key_set: Signed[KeySet]
+
+    @property
+    def pool_id(self) -> str:
+        return self.key_set.message.pool
+
+    @property
+    def root(self) -> RootStatement:
+        return self.roots[-1].message
+
+    @property
+    def trust_version(self) -> TrustVersion:
+        """A new root outranks every key set of the previous one, whose thief may have chosen any number."""
+        return self.root.number, self.key_set.message.number
+
+    def has_directory_id(self, directory_id: str) -> bool:
+        """Return whether the pool is that of the directories whose ``pool.json`` has the ID ``directory_id``."""
+        return directory_id == self.pool_id or (self.origin is not None and self.origin.nonces[:1] == (directory_id,))
+
+    def list_fingerprints(self) -> list[str]:
+        return [hash_message(root.message) for root in self.roots]
+
+
+class UnconfirmedRootError(CoframeError):
+    """Whoever has a disk from before the upgrade can sign a first root, so a signature does not authenticate it."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the pool has replaced its signing key by a root key, which this member has not confirmed. Get the root's "
+            "fingerprint from the pool's administrator through another channel than the pool, and run "
+            "`coframe site confirm-root FINGERPRINT` (`coframe pool confirm-root` for other roles)"
+        )
+
+
+def _refuse_chain(message: str) -> RefusalError:
+    return RefusalError(Reason.INVALID_SIGNATURE, f"the trust chain is invalid: {message}")
+
+
+def _check_root_signatures(signed: Signed[Any], root: RootStatement) -> None:
+    count = len(list_signers(signed) & {keys.signing_key for keys in root.keys})
+    if count < root.threshold:
+        raise RefusalError(
+            Reason.INVALID_SIGNATURE,
+            f"{count} keys of root {root.number} signed the {signed.message.hash_domain}, expected {root.threshold}",
+        )
+
+
+def _check_roots(chain: TrustChain) -> None:
+    previous: RootStatement | None = None
+    for number, signed in enumerate(chain.roots, 1):
+        root = signed.message
+        if (root.number, root.previous_hash) != (number, previous and hash_message(previous)):
+            raise _refuse_chain(f"the root at position {number} has number {root.number}, or another predecessor")
+        if previous is not None:
+            _check_root_signatures(signed, previous)
+        _check_root_signatures(signed, root)
+        previous = root
 
 
 @dataclass(frozen=True)
 class TrustRoot:
-    """Verifies the pool's signatures. Each method returns the message, or raises ``RefusalError``."""
+    """Verifies the pool's signatures. Each ``verify_`` method returns the message, or raises ``RefusalError``.
+
+    Without a chain and a fingerprint, the valid key is ``pool_id``, which the nodes of releases before 0.5.0 shared.
+    """
 
     pool_id: str
+    fingerprint: str | None = None  # Of a root that every chain must contain.
+    chain: TrustChain | None = None  # Set it with ``adopt_chain``.
 
-    def verify_message(self, signed: Signed[MessageT]) -> MessageT:
-        """Verify a message from the network."""
-        return verify_message(signed, self.pool_id)
+    @staticmethod
+    def from_confirmed_chain(pool_id: str, chain: TrustChain | None) -> "TrustRoot":
+        """Verify ``chain``, whose first root needs no confirmation by a fingerprint."""
+        return TrustRoot(pool_id, chain.list_fingerprints()[0] if chain else None).adopt_chain(chain)
 
-    def verify_root_message(self, signed: Signed[MessageT]) -> MessageT:
-        """Verify a message that only the root key may sign."""
-        return verify_message(signed, self.pool_id)
+    @property
+    def trust_version(self) -> TrustVersion:
+        return self.chain.trust_version if self.chain else (0, 0)
 
-    def verify_stored_message(self, signed: Signed[MessageT]) -> MessageT:
+    def adopt_chain(self, chain: TrustChain | None) -> "TrustRoot":
+        """Return the trust root with ``chain``, or this one if ``chain`` is not newer."""
+        if chain is None or chain.trust_version <= self.trust_version:
+            return self
+        fingerprints, known = chain.list_fingerprints(), self.chain.list_fingerprints() if self.chain else []
+        if chain.pool_id != self.pool_id:
+            raise _refuse_chain(f"it is of pool {chain.pool_id}, expected {self.pool_id}")
+        if chain.origin is None:
+            if self.pool_id not in list_signers(chain.roots[0]):
+                raise _refuse_chain("the pool's shared key has not signed root 1")
+        elif (hash_message(chain.origin), chain.origin.root_hash) != (self.pool_id, fingerprints[0]):
+            raise _refuse_chain("root 1 is not the root with which the pool was founded")
+        if fingerprints[: len(known)] != known:
+            raise _refuse_chain(f"its roots do not continue root {len(known)}, with fingerprint {known[-1]}")
+        if self.fingerprint not in (None, *fingerprints):
+            raise _refuse_chain(f"none of its roots has the fingerprint {self.fingerprint}")
+        _check_roots(chain)
+        if chain.key_set.message.root_hash != fingerprints[-1]:
+            raise _refuse_chain(f"its key set is not of root {chain.root.number}")
+        _check_root_signatures(chain.key_set, chain.root)
+        if chain.origin is None and self.fingerprint is None and not known:
+            raise UnconfirmedRootError
+        return TrustRoot(self.pool_id, self.fingerprint, chain)
+
+    def verify_message(self, signed: Signed[MessageT], region_count: int = 1) -> MessageT:
+        """Verify a message from the network: keys of ``region_count`` regions that are valid now must have signed it.
+
+        A revoked key can claim any round or time, so none of its signatures counts.
+        """
+        return self._verify_regions(signed, self._get_regions(()), region_count)
+
+    def verify_stored_message(self, signed: Signed[MessageT], region_count: int = 1) -> MessageT:
         """Verify a message that passed ``verify_message`` earlier, or that a hash ties to such a message."""
-        return verify_message(signed, self.pool_id)
+        revoked_keys = self.chain.key_set.message.revoked_keys if self.chain else ()
+        return self._verify_regions(signed, self._get_regions({*revoked_keys, self.pool_id}), region_count)
+
+    def verify_witness_message(self, signed: Signed[MessageT], is_recovering: bool) -> MessageT:
+        """Verify a message that a site returns to the nodes. Those of a recovering pool may all have new keys."""
+        earlier_keys = self.chain.key_set.message.recovery_keys if self.chain and is_recovering else ()
+        return self._verify_regions(signed, self._get_regions(earlier_keys), 1)
+
+    def verify_root_message(self, signed: Signed[MessageT], admits_earlier_roots: bool = False) -> MessageT:
+        """Verify a message of the root. Admit earlier roots only if a node's valid signature covers the message."""
+        if self.chain is None:
+            return self.verify_message(signed)
+        if admits_earlier_roots and self.pool_id in list_signers(signed, self.pool_id):  # The key that was shared.
+            return signed.message
+        for root in self.chain.roots[:-1] if admits_earlier_roots else ():
+            with suppress(RefusalError):
+                _check_root_signatures(signed, root.message)
+                return signed.message
+        _check_root_signatures(signed, self.chain.root)
+        return signed.message
+
+    def _get_regions(self, earlier_keys: Collection[str]) -> dict[str, str]:
+        """Return the region of each valid key, and of each of ``earlier_keys``."""
+        if self.chain is None:
+            return {self.pool_id: ""} if self.fingerprint is None or self.pool_id in earlier_keys else {}
+        key_set = self.chain.key_set.message
+        earlier = {
+            key: item.region for key, item in key_set.revoked_keys.items() if key in earlier_keys and item.region
+        }
+        regions = earlier | ({self.pool_id: ""} if self.pool_id in earlier_keys else {})
+        return regions | {node.keys.signing_key: node.region for node in key_set.nodes if node.keys}
+
+    def _verify_regions(self, signed: Signed[MessageT], regions: Mapping[str, str], region_count: int) -> MessageT:
+        signers = list_signers(signed, self.pool_id)
+        if (count := len({regions[key] for key in signers if key in regions})) >= region_count:
+            return signed.message
+        causes = [self._describe_invalid_key(key) for key in sorted(signers - regions.keys())]
+        cause = "; ".join(causes) or f"keys of {count} regions, expected {region_count}"
+        raise RefusalError(Reason.INVALID_SIGNATURE, f"the {signed.message.hash_domain} is signed by {cause}")
+
+    def _describe_invalid_key(self, public_key: str) -> str:
+        if public_key == self.pool_id:
+            return "the key that the nodes shared, which the pool has retired"
+        if self.chain and (revoked := self.chain.key_set.message.revoked_keys.get(public_key)):
+            return f"key {public_key} of node {revoked.node_index}, which key set {revoked.key_set_number} revoked"
+        return f"key {public_key}, which the pool's root has not certified"

@@ -14,7 +14,7 @@ def check_discontinuities(history: PoolHistory) -> None:
     discontinuities = history.list_discontinuities()
     for index, signed in enumerate(history.discontinuities or ()):
         with locate_errors(f"discontinuity {index + 1}"):
-            discontinuity = history.trust_root.verify_root_message(signed)
+            discontinuity = history.build_trust_root().verify_root_message(signed, admits_earlier_roots=True)
             require_equal("the pool", discontinuity.pool, history.pool)
             number = discontinuity.revision
             if number < len(history.revisions) and not is_abandoned(discontinuities[index + 1 :], number, 0):

@@ -59,7 +59,9 @@ def check_chain(history: PoolHistory) -> None:
     """Check the pool's signatures, the parent links, and that each published revision has exactly one round."""
     if not history.revisions:
         raise IntegrityError("the history has no genesis revision")
-    trust_root, parent_hash = history.trust_root, ZERO_DIGEST
+    with locate_errors("the pool's keys"):
+        trust_root = history.build_trust_root()
+    parent_hash = ZERO_DIGEST
     for number, signed_revision in enumerate(history.revisions):
         with locate_errors(f"revision {number}"):
             revision = trust_root.verify_message(signed_revision)

@@ -3,14 +3,16 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.replay.cosigning import (
     check_cosignature,
     cosign_head,
@@ -19,7 +21,7 @@ from coframe.replay.cosigning import (
     load_own_cosignature,
     require_auditors,
 )
-from coframe.replay.history_checks import check_chain
+from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_discontinuities, fetch_history
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
@@ -35,6 +37,7 @@ class Expectations:
     auditor_keys: Sequence[str] = ()  # Each must have cosigned the last replayed round, or a later one.
     cosignatures: Sequence[Signed[Cosignature]] = ()
     allows_lost_rounds: bool = False
+    trust_chain: TrustChain | None = None  # A member's, which may have revoked the keys that signed a bundle.
 
     async def check_replay(
         self, client: PoolClient | None, history: PoolHistory, summary: ReplaySummary
@@ -42,6 +45,8 @@ class Expectations:
         """Raise ``IntegrityError`` unless the replay meets the expectations. Return the cosignatures that count."""
         _require_expected("pool key", summary.pool, self.pool_key)
         _require_expected("head hash", summary.head_hash, self.head_hash)
+        if self.trust_chain is not None:
+            check_signers(history, self.trust_chain, is_head_known=self.head_hash is not None)
         if summary.lost_rounds and not self.allows_lost_rounds:
             message = f"{describe_lost_rounds(summary)}; the other rounds match, and --allow-lost-rounds accepts that"
             raise IntegrityError(message)
@@ -55,6 +60,24 @@ class Expectations:
         cosignatures = [await check_cosignature(client, history, signed) for signed in known]
         require_auditors(summary, cosignatures, required_keys)
         return cosignatures
+
+
+def check_signers(history: PoolHistory, chain: TrustChain, is_head_known: bool) -> None:
+    """A history carries a chain of its own, in which a thief of a node's key can omit that key's revocation."""
+    messages: list[Signed[Any]] = [*history.revisions, *history.results]
+    with locate_errors("the history does not match --trust-chain"):
+        trust_root = TrustRoot.from_confirmed_chain(history.pool, chain).adopt_chain(history.trust or None)
+        for signed in messages:
+            trust_root.verify_stored_message(signed)
+    if not is_head_known:
+        try:
+            for signed in messages:
+                trust_root.verify_message(signed)
+        except RefusalError as error:
+            raise IntegrityError(
+                f"{error.message}, so it may have been signed after that. Get the hash of revision "
+                f"{len(history.revisions) - 1} from the pool, and pass it with --head-hash"
+            ) from error
 
 
 def _require_expected(name: str, actual: str, expected: str | None) -> None:

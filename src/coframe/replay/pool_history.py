@@ -12,7 +12,7 @@ from coframe.protocol.errors import CoframeError, Reason, UnavailableError
 from coframe.protocol.pool_log import DISCONTINUITIES_PATH, Discontinuity
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
-from coframe.protocol.trust import TrustRoot
+from coframe.protocol.trust import TrustChain, TrustRoot
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the completed and the total number of rounds, blobs or deltas."""
@@ -25,13 +25,14 @@ class PoolHistory(Message, frozen=True):
     revisions: tuple[Signed[Revision], ...]
     results: tuple[Signed[RoundResult], ...]
     discontinuities: tuple[Signed[Discontinuity], ...] | UnsetType = UNSET  # All of the pool's, if it has any.
+    trust: TrustChain | UnsetType = UNSET  # In which every signer's key is valid. UNSET if the nodes shared one key.
 
     def list_discontinuities(self) -> list[Discontinuity]:
         return [signed.message for signed in self.discontinuities or ()]
 
-    @property
-    def trust_root(self) -> TrustRoot:
-        return TrustRoot(self.pool)
+    def build_trust_root(self) -> TrustRoot:
+        """Verify ``trust``. In a pool that once shared its key, only a known fingerprint authenticates its root."""
+        return TrustRoot.from_confirmed_chain(self.pool, self.trust or None)
 
     @property
     def first_round(self) -> int:
@@ -74,6 +75,14 @@ async def fetch_history(client: PoolClient, first_round: int = 1, last_round: in
     """Return the ended rounds from ``first_round`` to ``last_round``; None means the newest."""
     if last_round is not None and last_round < first_round:
         raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
+    while True:  # A rotation during the download may revoke a key that has signed its start.
+        trust_root = await client.update_trust_root()
+        history = await _fetch_signed_history(client, first_round, last_round)
+        if client.trust_root.trust_version == trust_root.trust_version:
+            return replace(history, trust=trust_root.chain or UNSET)
+
+
+async def _fetch_signed_history(client: PoolClient, first_round: int, last_round: int | None) -> PoolHistory:
     results = await client.list_results(first_round, None if last_round is None else last_round - first_round + 1)
     required_round = last_round or (first_round if first_round > 1 else 0)
     if (results[-1].message.round_number if results else 0) < required_round:

@@ -26,6 +26,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason, Refusa
 from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Revision
+from coframe.protocol.trust import UnconfirmedRootError
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.client import Round, SiteClient
@@ -115,7 +116,9 @@ def _holds_base_of_next_round(site: SiteClient) -> bool:
 
 def _is_fatal(error: Exception) -> bool:
     """Return whether ``error`` ends the session with the current key."""
-    return isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED
+    return (
+        isinstance(error, ForkError | UnconfirmedRootError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED
+    )
 
 
 class SiteAgent:
@@ -163,6 +166,9 @@ class SiteAgent:
             while self.remaining_round_count != 0 and not self._needs_restart:
                 try:
                     await self._run_session(load_credentials(self._directory), contributor)
+                except UnconfirmedRootError as error:
+                    save_notice(self._directory, NoticeKind.ROOT, f"The site waits, without a penalty: {error}.")
+                    await self._wait_after_error(error)
                 except PermissionError:  # The directory is another user's.
                     raise
                 except OSError as error:
@@ -244,6 +250,8 @@ class SiteAgent:
             )
             return False
         save_notice(self._directory, NoticeKind.KEY, None)
+        if credentials.identity.root_fingerprint:
+            save_notice(self._directory, NoticeKind.ROOT, None)
         policy = self._settings.disclosure
         if not read_manifest(self._directory).pins.confirmed_quorum:
             policy = pin_disclosure_policy(self._directory, policy, await site.options.cache.get_next_terms(site.pool))

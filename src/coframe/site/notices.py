@@ -11,6 +11,7 @@ from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 class NoticeKind(StrEnum):
     CLOCK = "clock"
     KEY = "key"
+    ROOT = "root"
     LOGS = "logs"
     EXPORT = "export"
 

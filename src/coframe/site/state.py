@@ -23,7 +23,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_log import Discontinuity, Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
-from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.signatures import Signed, list_signers, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
@@ -167,12 +167,21 @@ def _is_signed_by(signed: Signed[Any], public_key: str) -> bool:
     return True
 
 
+def _has_intact_signature(signed: Signed[Any], pool_id: str) -> bool:
+    """Return whether the key that ``signed`` names has signed it, whether or not that key is the pool's."""
+    try:
+        list_signers(signed, pool_id)
+    except RefusalError:
+        return False
+    return True
+
+
 def _check_pool_key(directory: Path, path: Path, record: Signed[RoundRecord] | None) -> None:
-    """A record that is signed by the key that it names is intact, so the operator must not be told to delete it."""
+    """A record whose signature matches is intact, so the operator must not be told to delete it."""
     if record is None or not (credentials_path := directory / CREDENTIALS_FILE_NAME).exists():
         return
     actual, expected = load_credentials(directory).identity.pool_id, record.message.pool
-    if actual != expected and _is_signed_by(record, expected):
+    if actual != expected and _has_intact_signature(record, expected):
         raise IntegrityError(
             f"{credentials_path} is damaged or belongs to another pool: its public_key is {actual}, but {path} is "
             f"signed by {expected}; restore {CREDENTIALS_FILE_NAME}, or use another site directory for another pool"
@@ -249,6 +258,9 @@ def _find_forgery(directory: Path, messages: Iterable[Signed[Any] | None]) -> st
         try:
             trust_root.verify_stored_message(signed)
         except RefusalError:
+            is_chain_lost = (signed.trust_version or (0, 0)) > trust_root.trust_version  # The pool will send it again.
+            if is_chain_lost and _has_intact_signature(signed, trust_root.pool_id):
+                continue
             name = type(signed.message).__name__
             return f"a {name} is not signed by the pool's key in {directory / CREDENTIALS_FILE_NAME}"
     return None

@@ -23,6 +23,7 @@ from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
+from tests.node.node_keys import load_node_keys
 
 
 async def can_read(url: str, context: ssl.SSLContext) -> bool:
@@ -50,7 +51,14 @@ async def test_only_the_owner_and_other_nodes_reach_etcd_even_without_tls(pool_p
         assert ports == {settings.address.etcd_peer_port}
         secrets = directory.load_secrets()
         visible_text = cluster.get_log_path(0).read_text() + repr(secrets)
-        assert not any(secret in visible_text for secret in (secrets.signing_key, secrets.peer_token, "PRIVATE KEY"))
+        assert not any(
+            secret in visible_text
+            for secret in (
+                load_node_keys(cluster.get_node_directory(0).path).data_key.secret.hex(),
+                secrets.peer_token,
+                "PRIVATE KEY",
+            )
+        )
 
 
 def test_no_other_user_can_enter_a_directory_of_the_pool_or_read_a_key(pool_path):

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from coframe.admin.backup import MANIFEST_NAME, Backup, BackupManifest, write_backup
 from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.pool_directory import SIGNED_BACKUPS_FILE_NAME
 from coframe.admin.restored_pool import restore_pool
 from coframe.cli import client as cli_client
 from coframe.client.connection import Request
@@ -26,14 +25,12 @@ from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_PATH
 from coframe.protocol.rounds import RoundReport
-from coframe.simulation.genesis import create_pool_definition
 from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
-from tests.node.cluster import training_pool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
@@ -396,34 +393,9 @@ def write_manifest(directory: Path, manifest: BackupManifest) -> Backup:
     return Backup(directory)
 
 
-@pytest.mark.parametrize(
-    "has_backed_up",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="it looks like an earlier release's backup", raises=pytest.fail.Exception
-            ),
-        ),
-    ],
-)
-async def test_backup_with_altered_members_is_refused(pool_path, tmp_path, monkeypatch, has_backed_up):
-    monkeypatch.setattr(training_pool, "create_pool_definition", partial(create_pool_definition, format_version=3))
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
-        await check_altered_backups(pool, tmp_path, has_backed_up)
-
-
-async def test_stripped_backup_of_format_4_is_refused_without_the_marker(pool, tmp_path):
-    await check_altered_backups(pool, tmp_path, has_backed_up=False)
-
-
-async def check_altered_backups(pool: TrainingPool, tmp_path: Path, has_backed_up: bool) -> None:
-    (pool.directory / "admin" / SIGNED_BACKUPS_FILE_NAME).unlink()  # As in a pool of an earlier release.
+async def test_backup_with_altered_members_is_refused(pool, tmp_path):
     async with LocalCluster(pool.directory):
         manifest, _ = await write_backup(pool.administrator, path := tmp_path / "backup")
-        if has_backed_up:
-            await run_command(pool.directory, "backup", path)
     restore = partial(restore_pool, pool_directory=pool.directory, output_directory=tmp_path / "restored")
     altered = replace(manifest, members=(*manifest.members, Member("intruder", public_key="1" * 64)))
     for item in (altered, replace(manifest, settings=replace(manifest.settings, last_round=9))):
@@ -432,4 +404,3 @@ async def check_altered_backups(pool: TrainingPool, tmp_path: Path, has_backed_u
     with pytest.raises(CoframeError, match="pass --allow-unsigned"):
         restore(write_manifest(path, replace(altered, signature=UNSET)))
     restore(write_manifest(path, replace(manifest, signature=UNSET)), allows_unsigned=True)
-    assert (tmp_path / "restored" / "admin" / SIGNED_BACKUPS_FILE_NAME).exists()

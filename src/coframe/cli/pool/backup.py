@@ -1,14 +1,13 @@
 """``coframe pool backup`` and ``restore``."""
 
 import shlex
-from contextlib import suppress
 from pathlib import Path
 
 import click
 from msgspec import UNSET
 
 from coframe.admin.backup import Backup, write_backup
-from coframe.admin.pool_directory import list_restorable_node_counts, record_signed_backups
+from coframe.admin.pool_directory import list_restorable_node_counts
 from coframe.admin.restored_pool import restore_pool
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
@@ -20,11 +19,6 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
         manifest, missing_count = run_with_client(
             credentials, lambda client: write_backup(client, directory, includes_submissions, on_progress)
         )
-    if manifest.signature is UNSET:
-        click.echo("warning: the node's release does not sign a backup's members and settings", err=True)
-    else:
-        with suppress(OSError):  # An auditor's directory may be read-only.
-            record_signed_backups(credentials)
     round_count, head_revision = len(manifest.history.results), len(manifest.history.revisions) - 1
     if as_json:
         print_json({"round_count": round_count, "head_revision": head_revision, "missing_blob_count": missing_count})

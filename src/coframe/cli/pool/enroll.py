@@ -86,7 +86,8 @@ async def _enroll_entries(
         with hold_invitation_seed(output_directory) as seed:  # The run that held it may have changed the members.
             return await _enroll_entries(client, entries, output_directory, is_reissue, addresses, seed)
 
-    identity, node_set = client.credentials.identity, (await fetch_node_status(client)).node_set
+    await client.update_trust_root()
+    identity, node_set = client.credentials.current_identity, (await fetch_node_status(client)).node_set
     tls = identity.ca_certificate is not None
     if addresses:
         identity = replace(identity, node_urls=tuple(format_url(host, port, tls) for host, port in addresses))

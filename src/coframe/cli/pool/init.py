@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
 from coframe.admin.ports import is_local
+from coframe.admin.root_key import check_regions
 from coframe.cli.addresses import choose_listen_hosts, parse_hosts
 from coframe.cli.log_options import build_log_options
 from coframe.cli.logging_setup import configure_logging
@@ -28,6 +29,7 @@ def initialize_pool(
     config_path: Path | None,
     node_count: int | None,
     hosts: Sequence[str],
+    regions: Sequence[str],
     preset: str | None,
     public_logs: Path | None,
     validation_logs: Path | None,
@@ -45,6 +47,7 @@ def initialize_pool(
     overrides: dict[str, Any] = {
         "node_count": node_count,
         "hosts": hosts or None,
+        "regions": regions or None,
         "preset": preset,
         "public_logs": public_logs and str(public_logs.absolute()),
         "validation_logs": validation_logs and str(validation_logs.absolute()),
@@ -58,6 +61,7 @@ def initialize_pool(
     plan = load_plan(config_path, overrides)
     plan = replace(plan, logs=build_log_options(log_arguments, plan.logs))
     addresses = parse_hosts(plan.hosts)
+    check_regions(plan.regions, plan.get_node_count())
     check_empty_directory(directory)
     if plan.get_node_count() > 1 and not addresses:
         find_etcd_executable(plan.node.etcd.executable)
@@ -65,7 +69,9 @@ def initialize_pool(
     with show_stages() as on_progress:
         definition = build_definition(plan, on_progress)
     options = choose_listen_hosts(plan.node, addresses)
-    identity = create_pool(directory, definition, plan.get_node_count(), plan.tls, addresses, options).identity
+    identity = create_pool(
+        directory, definition, plan.get_node_count(), plan.tls, addresses, options, regions=plan.regions
+    ).identity
     estimate = estimate_storage(plan, definition.config, directory)
     admin_directory = directory / ADMIN_DIRECTORY_NAME
     if shortening := describe_shortening(definition.config):

@@ -13,10 +13,14 @@ from msgspec.structs import replace
 
 from coframe.admin import node_changes
 from coframe.admin.interrupted_changes import finish_change, start_change
+from coframe.admin.key_changes import revoke_node_keys
 from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
+from coframe.admin.node_certificates import require_root_key, update_node_certificates
+from coframe.admin.node_changes import NODE_COUNT_STEP
 from coframe.admin.node_storage import fetch_node_storage
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, list_node_directories
 from coframe.admin.ports import is_local
+from coframe.admin.root_key import check_regions, get_root_key_path
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table
@@ -57,6 +61,9 @@ async def _fetch_progress(client: PoolClient) -> tuple[NodeSetStatus, Durability
     if status.pending_step is not None:
         return status, None
     pool_status = await client.request("GET", STATUS_PATH, PoolStatus)
+    if uncertified := [node.index for node in pool_status.nodes if node.is_available and not node.has_certified_key]:
+        step = f"waiting for the root to certify nodes {uncertified}: `coframe pool rotate-node-key --node INDEX`"
+        return replace(status, pending_step=step), pool_status.durability
     durability, indices = (
         pool_status.durability,
         [node.index for node in pool_status.nodes if not _is_node_repaired(node)],
@@ -66,6 +73,14 @@ async def _fetch_progress(client: PoolClient) -> tuple[NodeSetStatus, Durability
         step = f"waiting for nodes {absent or indices} to {'serve' if absent else 'check and repair their blobs'}"
         status = replace(status, pending_step=step)
     return status, durability
+
+
+async def _certify_and_fetch_progress(
+    client: PoolClient, root_key_path: Path
+) -> tuple[NodeSetStatus, Durability | None]:
+    if root_key_path.exists():
+        await update_node_certificates(client, root_key_path)
+    return await _fetch_progress(client)
 
 
 async def _repeat_until_available(fetch: Callable[[], Awaitable[T]]) -> T:
@@ -116,13 +131,17 @@ def _check_result(started: StartedNodeChange, node_set: NodeSet, durability: Dur
 
 
 async def _wait_for_change(
-    client: PoolClient, credentials: Path, started: StartedNodeChange | None, pool_directory: Path | None
+    client: PoolClient,
+    credentials: Path,
+    started: StartedNodeChange | None,
+    pool_directory: Path | None,
+    root_key_path: Path,
 ) -> tuple[NodeSetStatus, Durability | None]:
     """Raises ``CoframeError`` if blobs were lost, or if the pool ends with another node count than the requested."""
     started = started or StartedNodeChange.load_record(credentials) or await _fetch_baseline(client)
     # An accepted request restarts the workers. Without one, a pool that does not answer may not be running.
     is_requested = started.node_count is not None
-    fetch_progress, reported_step = partial(_fetch_progress, client), None
+    fetch_progress, reported_step = partial(_certify_and_fetch_progress, client, root_key_path), None
     status, durability = await (_repeat_until_available(fetch_progress) if is_requested else fetch_progress())
     started = replace(started, node_count=started.node_count or len(status.node_set.target))
     while status.pending_step is not None:
@@ -153,11 +172,19 @@ def show_nodes(
     credentials: Path,
     should_wait: bool,
     as_json: bool,
+    root_key_path: Path | None = None,
     started: StartedNodeChange | None = None,
     pool_directory: Path | None = None,
 ) -> None:
     """``started`` and ``pool_directory`` are those of the request that this command has made."""
-    wait = partial(_wait_for_change, credentials=credentials, started=started, pool_directory=pool_directory)
+    root_key_path = root_key_path or get_root_key_path(credentials)
+    wait = partial(
+        _wait_for_change,
+        credentials=credentials,
+        started=started,
+        pool_directory=pool_directory,
+        root_key_path=root_key_path,
+    )
     status, durability = run_with_client(credentials, wait if should_wait else _fetch_progress)
     node_set = status.node_set
     _update_node_urls(credentials, node_set)
@@ -217,16 +244,29 @@ def add_nodes(
     credentials: Path | None,
     should_wait: bool,
     as_json: bool,
+    regions: Sequence[str] = (),
+    root_key_path: Path | None = None,
 ) -> None:
     credentials, addresses = credentials or pool_directory / ADMIN_DIRECTORY_NAME, parse_hosts(hosts)
+    root_key_path = root_key_path or get_root_key_path(credentials)
     retention_counts: list[int] = []
     is_relative = node_count is None and not addresses
 
     async def request_growth(client: PoolClient) -> tuple[StartedNodeChange, NodeSet]:
         status = await _fetch_checked_status(client, pool_directory)
+        await require_root_key(client, root_key_path)
         requested = _find_interrupted_change(status, pool_directory, True, node_count, is_relative)
+        first_index = status.node_set.serving_count
+        last_count = (
+            len(requested.target) if requested else node_count or first_index + (len(addresses) or NODE_COUNT_STEP)
+        )
+        if last_count > first_index:
+            check_regions(regions, last_count - first_index)
         retention_counts.extend(_list_retention_counts(pool_directory, 0, await fetch_node_storage(client)))
-        return await _record_baseline(client, credentials, status), await request_nodes(client, requested)
+        started, node_set = await _record_baseline(client, credentials, status), await request_nodes(client, requested)
+        new_regions = dict(enumerate(regions, len(node_set.target) - len(regions)))
+        await _repeat_until_available(partial(update_node_certificates, client, root_key_path, new_regions))
+        return started, node_set
 
     async def request_nodes(client: PoolClient, requested: NodeSet | None) -> NodeSet:
         if requested is None:
@@ -249,28 +289,37 @@ def add_nodes(
             )
         else:
             click.echo(f"Copy {path} to {node_set.target[index].host}, and run: coframe node run {path.name}", err=True)
-    show_nodes(credentials, should_wait, as_json, started, pool_directory)
+    show_nodes(credentials, should_wait, as_json, root_key_path, started, pool_directory)
     finish_change(pool_directory, started.node_count if is_relative else None)
 
 
 def remove_nodes(
-    pool_directory: Path, node_count: int | None, credentials: Path | None, should_wait: bool, as_json: bool
+    pool_directory: Path,
+    node_count: int | None,
+    credentials: Path | None,
+    should_wait: bool,
+    as_json: bool,
+    root_key_path: Path | None = None,
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
+    root_key_path = root_key_path or get_root_key_path(credentials)
 
     async def request_removal(client: PoolClient) -> StartedNodeChange:
         status = await _fetch_checked_status(client, pool_directory)
+        await require_root_key(client, root_key_path)
         requested = _find_interrupted_change(status, pool_directory, False, node_count, node_count is None)
         started = await _record_baseline(client, credentials, status)
         if requested is None:
             requested = await node_changes.remove_nodes(client, pool_directory, node_count, status.node_set)
         else:
             node_changes.update_node_sets(pool_directory, requested)
-        return _record_request(credentials, started, requested)
+        started = _record_request(credentials, started, requested)
+        await _repeat_until_available(partial(update_node_certificates, client, root_key_path))
+        return started
 
     started = run_with_client(credentials, request_removal)
     click.echo("Keep all nodes running until no change is pending.", err=True)
-    show_nodes(credentials, should_wait, as_json, started, pool_directory)
+    show_nodes(credentials, should_wait, as_json, root_key_path, started, pool_directory)
     finish_change(pool_directory, started.node_count if node_count is None else None)
 
 
@@ -297,8 +346,28 @@ def _report_requested_change(node_index: int, previous_address: NodeAddress, kee
     click.echo(f"warning: {message}", err=True)
 
 
+def _revoke_replaced_key(credentials: Path, root_key_path: Path, node_index: int, is_pool_running: bool) -> None:
+    """A failure does not stop the replacement, without which the pool may have no quorum."""
+
+    async def revoke_key(client: PoolClient) -> None:
+        if (chain := await client.fetch_trust_chain()) and chain.key_set.message.get_node_keys(node_index):
+            await revoke_node_keys(client, root_key_path, [node_index])
+
+    try:
+        if not is_pool_running:
+            raise CoframeError("the pool does not answer")
+        run_with_client(credentials, revoke_key)
+    except (CoframeError, OSError) as error:
+        click.echo(f"warning: the old node's key is valid until the new one is certified, because {error}", err=True)
+
+
 def replace_node(
-    pool_directory: Path, node_index: int, output_directory: Path, host: str | None, credentials: Path | None
+    pool_directory: Path,
+    node_index: int,
+    output_directory: Path,
+    host: str | None,
+    credentials: Path | None,
+    root_key_path: Path | None = None,
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
     address = None if host is None else parse_hosts([host])[0]
@@ -342,8 +411,10 @@ def replace_node(
             "Before you start the node, copy the other nodes' archive_url and archive_options into that file.",
             err=True,
         )
+    _revoke_replaced_key(credentials, root_key_path or get_root_key_path(credentials), node_index, running is not None)
     command = f"coframe node run {shlex.quote(str(output_directory))}"
     click.echo(f"Start it at {host or f'the address of node {node_index}'}: {command}")
+    click.echo(f"Then certify its key: coframe pool nodes --wait -c {shlex.quote(str(credentials))}")
 
 
 def replace_certificates(pool_directory: Path, authority_step: str | None) -> None:

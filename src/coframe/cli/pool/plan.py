@@ -32,6 +32,7 @@ SOURCE = "the pool's configuration"
 class PoolPlan(Message, frozen=True):
     node_count: PositiveCount | None = None
     hosts: tuple[str, ...] = ()
+    regions: tuple[str, ...] = ()  # One for each node. By default, each node is its own region.
     tls: bool = True
     preset: str = "small"
     model: ModelConfig | None = None  # Instead of the preset.
@@ -64,7 +65,7 @@ class PoolPlan(Message, frozen=True):
             raise ValueError(f"the pool has {self.get_node_count()} nodes, expected one of {NODE_COUNTS}")
 
     def get_node_count(self) -> int:
-        return self.node_count or len(self.hosts) or 1
+        return self.node_count or len(self.hosts) or len(self.regions) or 1
 
     def apply_tables(self, config: PoolConfig) -> PoolConfig:
         tables = {"rounds": self.rounds, "recipe": self.recipe, "gates": self.gates, "audit": self.audit}

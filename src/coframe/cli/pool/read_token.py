@@ -21,7 +21,9 @@ def create_token(
     credentials: Path, hours: float, output_path: Path | None, ca_path: Path | None, as_json: bool
 ) -> None:
     async def issue_token(client: PoolClient) -> None:
-        identity, member = client.credentials.identity, await client.get_member()
+        member = await client.get_member()
+        await client.update_trust_root()
+        identity = client.credentials.current_identity
         if member.role == Role.SITE:
             raise CoframeError(f"{member.name!r} is a site; a token needs the role administrator or auditor")
         if ca_path is not None:

@@ -6,7 +6,10 @@ from pathlib import Path
 
 import click
 
+from coframe.admin.key_changes import open_root_session
+from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_status
+from coframe.admin.root_key import get_root_key_path
 from coframe.cli.client import run_with_log
 from coframe.cli.output import print_json
 from coframe.client.transport import PoolClient
@@ -14,20 +17,29 @@ from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.recovery import RecoveryStatus
-from coframe.protocol.signatures import Signer, SigningKey
+from coframe.protocol.signatures import Signer
 from coframe.replay.explanation import format_names
 
 POLL_INTERVAL_S = 0.2
 
 
-def reconcile_pool(credentials: Path, wait_s: float, abandons_sites: bool, keep_members: bool, as_json: bool) -> None:
+def reconcile_pool(
+    credentials: Path,
+    wait_s: float,
+    abandons_sites: bool,
+    keep_members: bool,
+    as_json: bool,
+    root_key_path: Path | None = None,
+) -> None:
     """``keep_members`` has no effect: the pool log has every revocation."""
+    root_key_path = root_key_path or get_root_key_path(credentials)
 
     async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
         deadline = time.monotonic() + wait_s
         if (await fetch_recovery_status(client)).state != "serving":
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
         while (status := await fetch_recovery_status(client)).state != "serving":
+            await update_node_certificates(client, root_key_path)  # Restored nodes cannot read the log before that.
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
             if status.missing_site_count and time.monotonic() >= deadline:
                 break
@@ -38,8 +50,7 @@ def reconcile_pool(credentials: Path, wait_s: float, abandons_sites: bool, keep_
         if (status := await wait_for_sites(client)).state != "serving":
             if not abandons_sites:
                 raise CoframeError(describe_recovery(status) or "")
-            seed = NodeDirectory(get_node_directory(credentials.parent, 0)).load_secrets().signing_key
-            kept = await declare_discontinuity(client, Signer(SigningKey(bytes.fromhex(seed))))
+            kept = await declare_discontinuity(client, await _load_root_signer(client, credentials, root_key_path))
             click.echo(
                 f"Signed a discontinuity after revision {kept.revision}. Whatever only these sites stored is "
                 f"abandoned: {format_names(status.pending_sites)}. Run `coframe pool revoke` for each that is gone, "
@@ -59,6 +70,16 @@ def reconcile_pool(credentials: Path, wait_s: float, abandons_sites: bool, keep_
         _print_summary(status, revoked_names)
     if is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
+
+
+async def _load_root_signer(client: PoolClient, credentials: Path, root_key_path: Path) -> Signer:
+    """Until `pool upgrade`, the key that the nodes share stands for the root."""
+    if (await client.update_trust_root()).chain is None:
+        shared_key = NodeDirectory(get_node_directory(credentials.parent, 0)).load_secrets().get_shared_key()
+        if shared_key is not None:
+            return Signer(shared_key)
+    async with open_root_session(client, root_key_path) as session:
+        return Signer(session.root_keys.signing_key)
 
 
 def _print_summary(status: RecoveryStatus, revoked_names: list[str]) -> None:

@@ -46,11 +46,11 @@ def show_status(credentials: Path, as_json: bool) -> None:
         click.echo(f"The model's error is unknown at {unreported_count} of {enrolled_count} sites: no recent report.")
     rows = []
     for node in status.nodes:
-        row: list[object] = [node.index, node.url, node.description, node.release]
+        row: list[object] = [node.index, node.region, node.url, node.description, node.release]
         if (health := node.health) is not None:
             row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "no local problem"]
         rows.append(row)
-    print_table([">Node", "URL", "State", "Release", ">Free disk", "Storage"], rows)
+    print_table([">Node", "Region", "URL", "State", "Release", ">Free disk", "Storage"], rows)
     for notice in (status.durability.description, *status.notices):
         click.echo(notice)
 

@@ -1,12 +1,15 @@
 """``coframe pool upgrade``."""
 
 import asyncio
+from functools import partial
 from pathlib import Path
 
 import click
 import numpy as np
 from msgspec.structs import asdict, replace
 
+from coframe.admin.key_changes import create_first_root
+from coframe.admin.root_key import get_root_key_path
 from coframe.cli.client import fetch_revision, run_with_client, run_with_log
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
@@ -17,12 +20,15 @@ from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import RELEASE
 from coframe.simulation.upgrade import derive_upgrade
 
 
-def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: bool) -> None:
+def upgrade_pool(
+    credentials: Path, is_dry_run: bool, is_forced: bool, root_key_path: Path | None, as_json: bool
+) -> None:
     async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
         return config, OutdatedPrograms() if config.version == FORMAT_VERSION else await find_outdated_programs(client)
@@ -30,11 +36,15 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
     previous, outdated = run_with_client(credentials, inspect_pool)
     is_refused = bool(outdated.nodes) and not is_forced
     is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
+    root_key_path, keys = root_key_path or get_root_key_path(credentials), None
+    if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
+        keys = run_with_client(credentials, partial(create_first_root, root_key_path=root_key_path))
     config = _store_upgrade(credentials) if is_changed else previous
     if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no log.
         run_with_log(credentials, PoolClient.get_settings)
     if as_json:
-        summary = {"version": config.version, "is_changed": is_changed}
+        fingerprint = keys.chain.list_fingerprints()[-1] if keys and keys.chain else None
+        summary = {"version": config.version, "is_changed": is_changed, "root_fingerprint": fingerprint}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})
     if is_refused:
         raise CoframeError(
@@ -42,7 +52,21 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
             f"answer. Install release {RELEASE} on them and start them, or pass --force if they are stopped"
         )
     if not as_json:
-        click.echo("\n".join(_describe_result(previous, config, outdated)))
+        click.echo("\n".join(_describe_result(previous, config, outdated) + _describe_keys(keys, root_key_path)))
+
+
+def _describe_keys(status: KeyStatus | None, root_key_path: Path) -> list[str]:
+    if status is None or status.chain is None or status.chain.origin is not None:
+        return []
+    command = f"coframe site confirm-root {status.chain.list_fingerprints()[-1]}"
+    lines = [
+        f"Each node has its own key. The root key is in {root_key_path}: copy it, and keep it offline.",
+        "Send this command to each site's operator, through another channel than the pool. Auditors and other "
+        f"administrators run it as `coframe pool confirm-root`:\n  {command}",
+    ]
+    if indices := status.list_uncertified_nodes():
+        lines.append(f"Nodes {indices} have no key. Once they run: coframe pool rotate-node-key --node INDEX")
+    return lines
 
 
 def _store_upgrade(credentials: Path) -> PoolConfig:

@@ -18,6 +18,7 @@ from coframe.cli.syntax.parameters import (
     create_single_option,
 )
 
+ROOT_KEY_VARIABLE = "COFRAME_ROOT_KEY"
 MAX_TOKEN_HOURS = 10 * 366 * 24
 
 
@@ -40,6 +41,19 @@ _ADMIN_CREDENTIALS_OPTION = Option(
     ["--credentials", "-c"], type=DIRECTORY, help="An administrator's credentials; by default POOL_DIRECTORY/admin."
 )
 _WAIT_OPTION = Option(["--wait", "should_wait"], is_flag=True, help="Return only once no change or repair is pending.")
+_ROOT_KEY_OPTION = Option(
+    ["--root-key", "root_key_path"],
+    type=FILE,
+    envvar=ROOT_KEY_VARIABLE,
+    show_envvar=True,
+    help="The pool's root key, which the command updates. By default, root-key.json beside the credentials.",
+)
+_REGION_OPTION = Option(
+    ["--region", "regions"],
+    metavar="NAME",
+    multiple=True,
+    help="Once for each new node, in order. By default, each node is its own region.",
+)
 _NAMES_ARGUMENT = Argument(["names"], metavar="NAME...", nargs=-1, required=True, help="The names of members.")
 
 _SETUP_COMMANDS = (
@@ -56,6 +70,7 @@ _SETUP_COMMANDS = (
             multiple=True,
             help="Once for each node. A node uses 5 ports from PORT (7400).",
         ),
+        _REGION_OPTION,
         Option(["--preset"], help="The model size: small (the default) or full."),
         create_single_option(
             "--public-logs",
@@ -87,6 +102,7 @@ _SETUP_COMMANDS = (
         "pool.nodes:show_nodes",
         "List the nodes and the progress of a change, and store their addresses in the credentials.",
         _CREDENTIALS_OPTION,
+        _ROOT_KEY_OPTION,
         _WAIT_OPTION,
         JSON_OPTION,
     ),
@@ -102,6 +118,8 @@ _SETUP_COMMANDS = (
             help="Once for each new node. A pool on one machine needs none.",
         ),
         Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The new node count; by default two more."),
+        _REGION_OPTION,
+        _ROOT_KEY_OPTION,
         _ADMIN_CREDENTIALS_OPTION,
         _WAIT_OPTION,
         JSON_OPTION,
@@ -112,6 +130,7 @@ _SETUP_COMMANDS = (
         "Shrink a running pool to 5, 3 or 1 nodes, or cancel `add-node`. The nodes with the highest indices leave.",
         _POOL_DIRECTORY_ARGUMENT,
         Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The new node count; by default two fewer."),
+        _ROOT_KEY_OPTION,
         _ADMIN_CREDENTIALS_OPTION,
         _WAIT_OPTION,
         JSON_OPTION,
@@ -124,18 +143,8 @@ _SETUP_COMMANDS = (
         Argument(["node_index"], type=COUNT, help="The index of the node to replace."),
         _OUTPUT_DIRECTORY_OPTION,
         Option(["--host"], metavar="HOST[:PORT]", help="A new address. The pool must be running."),
+        _ROOT_KEY_OPTION,
         _ADMIN_CREDENTIALS_OPTION,
-    ),
-    LazyCommand(
-        "rotate-certificates",
-        "pool.nodes:replace_certificates",
-        "Issue new TLS keys and certificates for all nodes. Sites need no change.",
-        _POOL_DIRECTORY_ARGUMENT,
-        Option(
-            ["--authority-step"],
-            type=click.Choice(["trust", "switch", "retire"]),
-            help="Also replace the node authority, in three steps with a rolling restart after each.",
-        ),
     ),
     LazyCommand(
         "backup",
@@ -172,7 +181,79 @@ _SETUP_COMMANDS = (
             help="After the wait, sign a discontinuity: continue without the missing sites and what only they stored.",
         ),
         Option(["--keep-members"], is_flag=True, hidden=True, help="Has no effect."),
+        _ROOT_KEY_OPTION,
         JSON_OPTION,
+    ),
+)
+
+_KEY_COMMANDS = (
+    LazyCommand(
+        "keys",
+        "pool.keys:show_keys",
+        "Show the root's fingerprint, and each node's region and key.",
+        _CREDENTIALS_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "confirm-root",
+        "confirm_root:confirm_fingerprint",
+        "Trust the root that `upgrade` created. Each other administrator and auditor runs this once.",
+        Argument(["fingerprint"], help="From the administrator who upgraded, through another channel than the pool."),
+        _define_credentials_option("directory"),
+    ),
+    LazyCommand(
+        "rotate-node-key",
+        "pool.keys:rotate_node_keys",
+        "Make running nodes generate new signing keys, certify them and revoke the old ones.",
+        _CREDENTIALS_OPTION,
+        Option(["--node", "node_indices"], type=COUNT, multiple=True, help="A node's index; by default, every node."),
+        _ROOT_KEY_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "revoke-node-key",
+        "pool.keys:revoke_node_keys",
+        "Revoke the key of a lost or stolen node. It serves no site until `rotate-node-key` gives it another.",
+        _CREDENTIALS_OPTION,
+        Option(["--node", "node_indices"], type=COUNT, multiple=True, required=True, help="A node's index."),
+        _ROOT_KEY_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "rotate-root-key",
+        "pool.keys:rotate_root_key",
+        "Replace the root key. The old and the new key both sign the change, which sites follow by themselves.",
+        _CREDENTIALS_OPTION,
+        _ROOT_KEY_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "rotate-data-key",
+        "pool.keys:rotate_data_key",
+        "Replace the key that encrypts the pool log. Every other change of the keys does this too.",
+        _CREDENTIALS_OPTION,
+        _ROOT_KEY_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "rotate-api-authority",
+        "pool.keys:rotate_api_authority",
+        "Replace the API's certificate authority and certificates. Nodes and sites follow by themselves.",
+        _POOL_DIRECTORY_ARGUMENT,
+        _ADMIN_CREDENTIALS_OPTION,
+        _ROOT_KEY_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "rotate-certificates",
+        "pool.nodes:replace_certificates",
+        "Issue new TLS keys and certificates for all nodes. Sites need no change.",
+        _POOL_DIRECTORY_ARGUMENT,
+        Option(
+            ["--authority-step"],
+            type=click.Choice(["trust", "switch", "retire"]),
+            help="Also replace the node authority, in three steps with a rolling restart after each.",
+        ),
     ),
 )
 
@@ -280,6 +361,7 @@ _ROUND_COMMANDS = (
         _CREDENTIALS_OPTION,
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
         Option(["--force", "is_forced"], is_flag=True, help="Upgrade although a node is stopped."),
+        _ROOT_KEY_OPTION,
         JSON_OPTION,
     ),
 )
@@ -336,6 +418,7 @@ POOL_GROUP = SectionedGroup(
     "Create and administer a pool.",
     {
         "Set-up and recovery": _SETUP_COMMANDS,
+        "Keys": _KEY_COMMANDS,
         "Members": _MEMBER_COMMANDS,
         "Rounds": _ROUND_COMMANDS,
         "Oversight": _OVERSIGHT_COMMANDS,

@@ -90,7 +90,12 @@ _REPLAY_COMMAND = LazyCommand(
         is_flag=True,
         help="With --credentials: recheck each round as it ends. An auditor resumes after its last cosignature.",
     ),
-    Option(["--pool-key"], help="Fail unless the pool has this public key."),
+    Option(["--pool-key"], help="Fail unless the pool has this ID."),
+    Option(
+        ["--trust-chain", "trust_chain_path"],
+        type=FILE,
+        help="A member's trust.json. Fail if it has revoked a signer's key, unless --head-hash confirms the history.",
+    ),
     Option(["--head-hash"], help="Fail unless the last revision has this hash."),
     Option(["--auditor-key", "auditor_keys"], multiple=True, help="Fail unless this key has cosigned the last round."),
     Option(

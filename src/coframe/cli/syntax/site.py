@@ -124,6 +124,13 @@ _COMMANDS = (
         JSON_OPTION,
     ),
     LazyCommand(
+        "confirm-root",
+        "confirm_root:confirm_fingerprint",
+        "Trust the root key that the pool got at its upgrade. Until then the site takes no part, and gets no penalty.",
+        Argument(["fingerprint"], help="From the pool's administrator, through another channel than the pool."),
+        _DIRECTORY_OPTION,
+    ),
+    LazyCommand(
         "rotate-key",
         "member_key:rotate_member_key",
         "Replace this member's key. A running site switches to the new key by itself.",

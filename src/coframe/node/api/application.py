@@ -13,6 +13,7 @@ from coframe.node.api import (
     backup_routes,
     chain_routes,
     error_report_routes,
+    key_routes,
     log_routes,
     member_routes,
     node_routes,
@@ -31,7 +32,9 @@ from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
+from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.blobs.fetching import MissingPiecesError
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 from coframe.storage.blobs.store import AbsentRoundBlobError
@@ -43,6 +46,7 @@ ROUTES = [
     *backup_routes.ROUTES,
     *error_report_routes.ROUTES,
     *log_routes.ROUTES,
+    *key_routes.ROUTES,
     *member_routes.ROUTES,
     *node_routes.ROUTES,
     *proof_routes.ROUTES,
@@ -119,6 +123,8 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"
                 raise RefusalError(Reason.FORBIDDEN, message)
+            if member.role is Role.SITE and route.path != TRUST_PATH:  # An upload would end without a receipt.
+                context.runtime.keys.require_certified_key()
             if route.requires_serving:
                 await context.ledger.log.require_serving()
             try:
@@ -160,4 +166,5 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         for path, handler in member_routes.UNENROLLED_KEY_HANDLERS.items()
     )
     application.add_routes([web.get("/health", handle_health), web.get("/ready", handle_readiness)])
+    application.router.add_get(TRUST_PATH, partial(key_routes.get_chain, context))
     return application

@@ -65,9 +65,9 @@ async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
     while (epoch := find_superseding_epoch(report, state := await log.refresh())) is not None:
         trust_root = context.runtime.keys.trust_root
         if report.promise is not None and report.promise.message.epoch == epoch:
-            pool_id = trust_root.verify_message(report.promise).pool
+            pool_id = trust_root.verify_witness_message(report.promise, not state.is_serving).pool
         elif report.head is not None:
-            pool_id = trust_root.verify_message(report.head).pool
+            pool_id = trust_root.verify_witness_message(report.head, not state.is_serving).pool
         if pool_id != trust_root.pool_id:
             raise RefusalError(Reason.FORBIDDEN, f"the report is of pool {pool_id}, expected {trust_root.pool_id}")
         if await log.swap_state(state, state.apply_event(Restarted(secrets.token_hex(32), epoch))):

@@ -74,7 +74,7 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
             segment = await call.read_message(LogSegment, MAX_SEGMENT_SIZE)
             if not log.state.tail.is_behind(segment.head.message.position):
                 return
-            context.runtime.keys.trust_root.verify_message(segment.head)
+            context.runtime.keys.trust_root.verify_witness_message(segment.head, not log.state.is_serving)
             try:
                 check_segment(segment, context.runtime.identity.pool_id)
             except IntegrityError as error:

@@ -1,20 +1,57 @@
 """The keys that a worker process uses."""
 
 from coframe.protocol.data_keys import DataKey
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.sealing import KeySetSecrets, PrivateKeys
 from coframe.protocol.signatures import Signer, SigningKey
 from coframe.protocol.trust import TrustRoot
 
 
 class NodeKeys:
-    """A rotation replaces the attributes, so read them at each use."""
+    """A rotation replaces the signer, the trust root and the data key, so read them at each use."""
 
-    def __init__(self, shared_key: SigningKey) -> None:
-        self.signer = Signer(shared_key)
-        self.trust_root = TrustRoot(shared_key.public_key)
-        self.data_key = DataKey(0, shared_key.seed)
+    def __init__(self, shared_key: SigningKey | None, pool_id: str = "") -> None:
+        """``shared_key`` is that of a pool from a release before 0.5.0. It signs until the pool has a trust chain."""
+        self.shared_key = shared_key
+        self.trust_root = TrustRoot(shared_key.public_key if shared_key else pool_id)
+        self._signer = Signer(shared_key, (0, 0)) if shared_key else None
+        self._data_keys = {0: DataKey(0, shared_key.seed)} if shared_key else {}
+
+    def adopt_keys(self, trust_root: TrustRoot, certified: PrivateKeys | None) -> KeySetSecrets | None:
+        """Use the chain of ``trust_root``. Return what its key set has sealed for the key ``certified``."""
+        self.trust_root, self._signer = trust_root, None
+        if certified is None or trust_root.chain is None:
+            return None
+        secrets = certified.unseal_secrets(trust_root.chain.key_set.message.sealed_secrets)
+        self._data_keys |= {key.version: key for key in secrets.list_data_keys()}
+        self._signer = Signer(certified.signing_key, trust_root.trust_version)
+        return secrets
+
+    @property
+    def is_certified(self) -> bool:
+        return self._signer is not None
+
+    def require_certified_key(self) -> Signer:
+        if self._signer is None:
+            raise UnavailableError(
+                "the pool's root has not certified this node's key; an administrator must run "
+                "`coframe pool rotate-node-key` with this node's index",
+                Reason.NODE_BUSY,
+            )
+        return self._signer
+
+    @property
+    def signer(self) -> Signer:
+        return self.require_certified_key()
+
+    @property
+    def data_key(self) -> DataKey:
+        """The newest. A node without a certified key lacks it, and must not encrypt with an older one."""
+        self.require_certified_key()
+        return self._data_keys[max(self._data_keys)]
 
     def get_data_key(self, version: int) -> DataKey:
-        if version != self.data_key.version:
+        if version not in self._data_keys:
+            self.require_certified_key()
             raise UnavailableError(f"the node lacks data key {version}; its newest is {self.data_key.version}")
-        return self.data_key
+        return self._data_keys[version]

@@ -1,0 +1,174 @@
+"""Changes the keys of a running pool with its root key. Each function may be repeated after an interruption."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator, Collection
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+
+from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, open_root_key
+from coframe.client.credentials import confirm_root
+from coframe.client.transport import PoolClient
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_changes import (
+    FIRST_ROOT_PATH,
+    KEY_REQUESTS_PATH,
+    KEYS_PATH,
+    KeyRequest,
+    KeySetChange,
+    KeyStatus,
+    build_first_chain,
+    build_first_root,
+    build_next_chain,
+)
+from coframe.protocol.sealing import PrivateKeys, PublicKeys
+from coframe.protocol.signatures import Signed, merge_signatures
+from coframe.protocol.trust import TRUST_PATH, RootStatement, TrustChain
+
+OFFER_TIMEOUT_S = 15.0
+POLL_INTERVAL_S = 0.05
+
+
+async def fetch_key_status(client: PoolClient) -> KeyStatus:
+    status = await client.request("GET", KEYS_PATH, KeyStatus)
+    client.credentials.trust_store.adopt_chain(status.chain)
+    return status
+
+
+async def request_node_keys(client: PoolClient, node_indices: Collection[int]) -> str:
+    """Make each node generate a key, now or when it next runs. Return the request's ID."""
+    request = KeyRequest(secrets.token_hex(32), tuple(node_indices))
+    await client.request("POST", KEY_REQUESTS_PATH, object, request)
+    return request.request_id
+
+
+async def _collect_new_keys(client: PoolClient, node_indices: Collection[int]) -> dict[int, PublicKeys]:
+    """Return the keys that the nodes generate within ``OFFER_TIMEOUT_S``. No earlier copy of a disk has them."""
+    request_id, deadline = await request_node_keys(client, node_indices), time.monotonic() + OFFER_TIMEOUT_S
+    while True:
+        offers = (await fetch_key_status(client)).offers
+        keys = {index: offer.keys for index, offer in offers.items() if offer.request_id == request_id}
+        if keys.keys() >= set(node_indices) or time.monotonic() >= deadline:
+            return keys
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _sign_first_root(client: PoolClient, root: RootStatement) -> Signed[RootStatement]:
+    return await client.request("POST", FIRST_ROOT_PATH, Signed[RootStatement], root)
+
+
+class RootSession:
+    """``chain`` is the pool's, and the root key's file has it too."""
+
+    def __init__(self, client: PoolClient, file: RootKeyFile, status: KeyStatus, chain: TrustChain) -> None:
+        self._client, self._file = client, file
+        self.status, self.chain = status, chain
+        self.root_keys = file.find_keys(chain)
+
+    async def apply_change(self, change: KeySetChange, rotates_root: bool = False) -> TrustChain:
+        next_keys = PrivateKeys.generate() if rotates_root else None
+        revoked_offers = {
+            index: offer.keys
+            for index, offer in self.status.offers.items()
+            if index >= self.status.node_count or change.node_keys.get(index, offer.keys) is None
+        }
+        change = replace(change, revoked_offers=revoked_offers, is_recovering=self.status.is_recovering)
+        chain = build_next_chain(self.chain, self.root_keys, change, next_keys)
+        seeds = (self.root_keys.seed, next_keys.seed) if next_keys else (self.root_keys.seed,)
+        self._file.save_record(RootKeyRecord(seeds, chain))
+        await self._client.request("PUT", TRUST_PATH, object, chain)
+        self.confirm_chain(chain)
+        return chain
+
+    def confirm_chain(self, chain: TrustChain) -> None:
+        """Record that the pool has ``chain``, and delete any other root key."""
+        self.chain, self.root_keys = chain, self._file.find_keys(chain)
+        self._file.save_record(RootKeyRecord((self.root_keys.seed,), chain))
+        self._client.credentials.trust_store.adopt_chain(chain)
+
+    def check_node_indices(self, node_indices: Collection[int]) -> None:
+        if unknown := sorted(index for index in node_indices if index >= self.status.node_count):
+            raise CoframeError(f"the pool has no nodes {unknown}; its indices are 0 to {self.status.node_count - 1}")
+
+
+@asynccontextmanager
+async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIterator[RootSession]:
+    """First sends the newest chain that the pool lacks: that of an interrupted command, or one lost in a rollback."""
+    with open_root_key(root_key_path) as file:
+        if (stored := file.record.chain) is not None and stored.pool_id != (pool_id := client.trust_root.pool_id):
+            raise CoframeError(f"{root_key_path} is the root key of pool {stored.pool_id}, expected pool {pool_id}")
+        if stored is not None and stored.origin is None and client.trust_root.fingerprint is None:
+            confirm_root(client.credentials, stored, stored.list_fingerprints()[0])
+        status = await fetch_key_status(client)
+        candidates = filter(None, (status.chain, client.trust_root.chain, stored))
+        if (chain := max(candidates, key=lambda item: item.trust_version, default=None)) is None:
+            raise CoframeError("the pool has no root key yet; run `coframe pool upgrade`")
+        session = RootSession(client, file, status, chain)
+        if chain != status.chain:
+            if status.chain is None and chain.origin is None:
+                await _sign_first_root(client, chain.roots[0].message)
+            await client.request("PUT", TRUST_PATH, object, chain)
+            session.status = await fetch_key_status(client)
+        session.confirm_chain(chain)
+        yield session
+
+
+async def rotate_node_keys(client: PoolClient, root_key_path: Path, node_indices: Collection[int] = ()) -> TrustChain:
+    """Certify a new key of each of ``node_indices``, by default of every node, and revoke the previous ones."""
+    async with open_root_session(client, root_key_path) as session:
+        session.check_node_indices(indices := set(node_indices or range(session.status.node_count)))
+        keys = await _collect_new_keys(client, indices)
+        if missing := sorted(indices - keys.keys()):
+            raise CoframeError(
+                f"nodes {missing} generated no key within {OFFER_TIMEOUT_S:g} s, so no key was changed. Start them, or "
+                "name the other nodes with --node, and revoke a lost node's key with `coframe pool revoke-node-key`"
+            )
+        return await session.apply_change(KeySetChange(keys))
+
+
+async def revoke_node_keys(client: PoolClient, root_key_path: Path, node_indices: Collection[int]) -> TrustChain:
+    async with open_root_session(client, root_key_path) as session:
+        session.check_node_indices(node_indices)
+        others = set(range(session.status.node_count)).difference(node_indices)
+        if not any(map(session.chain.key_set.message.get_node_keys, others)):
+            raise CoframeError("no other node could sign afterward; use `coframe pool rotate-node-key` instead")
+        return await session.apply_change(KeySetChange(dict.fromkeys(node_indices)))
+
+
+async def rotate_root_key(client: PoolClient, root_key_path: Path) -> TrustChain:
+    async with open_root_session(client, root_key_path) as session:
+        return await session.apply_change(KeySetChange(), rotates_root=True)
+
+
+async def rotate_data_key(client: PoolClient, root_key_path: Path) -> TrustChain:
+    async with open_root_session(client, root_key_path) as session:
+        return await session.apply_change(KeySetChange())
+
+
+async def create_first_root(client: PoolClient, root_key_path: Path) -> KeyStatus:
+    """Give a pool whose nodes share one key a root, and each running node its own key. The pool keeps its ID."""
+    if not root_key_path.exists():
+        if (status := await fetch_key_status(client)).chain is not None:
+            return status
+        create_root_key(root_key_path)
+    with open_root_key(root_key_path) as file:
+        if (chain := file.record.chain) is None and (status := await fetch_key_status(client)).chain is None:
+            root = build_first_root(keys := file.get_first_keys())
+            root = merge_signatures([root, await _sign_first_root(client, root.message)])
+            if not (node_keys := await _collect_new_keys(client, range(status.node_count))):
+                raise CoframeError(f"no node generated a key within {OFFER_TIMEOUT_S:g} s; see the nodes' logs")
+            identity = client.credentials.identity
+            change = KeySetChange(
+                node_keys,
+                node_count=status.node_count,
+                api_authority=identity.ca_certificate,
+                is_recovering=status.is_recovering,
+            )
+            chain = build_first_chain(identity.pool_id, root, keys, change)
+            file.save_record(msgspec.structs.replace(file.record, chain=chain))
+    async with open_root_session(client, root_key_path) as session:
+        return session.status

@@ -1,0 +1,52 @@
+"""Keeps the key set in step with the nodes that are added, removed, replaced or reinstalled."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from pathlib import Path
+
+from coframe.admin.key_changes import fetch_key_status, open_root_session, request_node_keys
+from coframe.client.transport import PoolClient
+from coframe.protocol.key_changes import KeySetChange, KeyStatus
+
+
+async def require_root_key(client: PoolClient, root_key_path: Path) -> None:
+    """Raise before a change of the nodes that could not be completed, unless the nodes still share one key."""
+    if (await fetch_key_status(client)).chain is not None:
+        async with open_root_session(client, root_key_path):
+            pass
+
+
+def _plan_change(status: KeyStatus, regions: Mapping[int, str]) -> KeySetChange | None:
+    if status.chain is None:
+        return None
+    keys = {index: status.offers[index].keys for index in status.list_uncertified_nodes() if index in status.offers}
+    has_regions = all(status.get_region(index) == region for index, region in regions.items())
+    if not keys and has_regions and len(status.chain.key_set.message.nodes) == status.node_count:
+        return None
+    return KeySetChange(keys, regions, node_count=status.node_count)
+
+
+async def update_node_certificates(
+    client: PoolClient, root_key_path: Path, regions: Mapping[int, str] | None = None
+) -> None:
+    """Revoke the keys of removed nodes, and certify the keys that new or reinstalled nodes offer.
+
+    ``regions`` are those of added nodes. With None, a node that returns after a cancelled removal keeps its region.
+    The root key is read only if the key set changes.
+    """
+    if _plan_change(await fetch_key_status(client), regions or {}) is None:
+        return
+    async with open_root_session(client, root_key_path) as session:
+        if (change := _plan_change(session.status, regions or {})) is None:
+            return
+        key_set = session.chain.key_set.message
+        if added_indices := range(len(key_set.nodes), session.status.node_count):
+            # A node that was removed has deleted its key, and generates another only on request.
+            await request_node_keys(client, added_indices)
+        if regions is None:
+            revoked = sorted(key_set.revoked_keys.values(), key=lambda item: item.key_set_number)
+            earlier = {
+                item.node_index: item.region for item in revoked if item.region and item.node_index in added_indices
+            }
+            change = replace(change, regions=earlier)
+        await session.apply_change(change)

@@ -1,0 +1,79 @@
+"""Endpoints for the trust chain, and those through which the holder of the root key gets new keys from the nodes."""
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.context import ApiContext
+from coframe.node.http_buffers import build_reply
+from coframe.node.state.node_set import fetch_node_set
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.key_changes import FIRST_ROOT_PATH, KEY_REQUESTS_PATH, KEYS_PATH, KeyRequest, KeyStatus
+from coframe.protocol.members import Member
+from coframe.protocol.nodes import NODE_COUNTS
+from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import MAX_CHAIN_SIZE, TRUST_PATH, RootStatement, TrustChain, UnconfirmedRootError
+
+LOGGED_VERSION_KEY = "key_log/version"
+
+
+async def get_chain(context: ApiContext, _: web.Request) -> web.Response:
+    """It needs no authentication, whose signature covers the pool's ID, and so it reads only this process's copy."""
+    return build_reply(context.runtime.keys.trust_root.chain)
+
+
+async def put_chain(call: Call, _: Member) -> None:
+    """The root's signatures authorize the change. Any member may bring a chain to a pool that has lost it."""
+    chain, runtime = await call.read_message(TrustChain, MAX_CHAIN_SIZE), call.context.runtime
+    was_certified = runtime.keys.is_certified
+    try:
+        await runtime.key_store.adopt_chain(chain)
+    except UnconfirmedRootError as error:
+        message = "no administrator has confirmed the chain's first root; run `coframe pool upgrade`"
+        raise RefusalError(Reason.CONFLICT, message) from error
+    if runtime.keys.trust_root.chain != chain:
+        message = (
+            f"the pool's chain has the root and key set numbers {runtime.keys.trust_root.trust_version}, and this one "
+            f"{chain.trust_version}; another command has changed the keys"
+        )
+        raise RefusalError(Reason.CONFLICT, message)
+    # A node that has just lost its key cannot encrypt the entry. Its error makes the caller ask another node.
+    if was_certified or runtime.keys.is_certified:
+        await _log_change(call.context, chain)
+
+
+async def _log_change(context: ApiContext, chain: TrustChain) -> None:
+    """Append one entry for each chain. Its signature makes every witness fetch the chain at once."""
+    logged, version = await context.runtime.metadata.get(LOGGED_VERSION_KEY), encode_message(chain.trust_version)
+    if logged != version:
+        expected, puts = {LOGGED_VERSION_KEY: logged}, {LOGGED_VERSION_KEY: version}
+        await context.ledger.log.transact(expected, puts, event="keys_changed", is_allowed_in_recovery=True)
+
+
+async def get_key_status(call: Call, _: Member) -> KeyStatus:
+    runtime = call.context.runtime
+    await runtime.key_store.refresh_keys()
+    node_set = await fetch_node_set(runtime.metadata)
+    status = await runtime.key_store.read_status(len(node_set.target) if node_set else runtime.settings.node_count)
+    return replace(status, is_recovering=not (await call.context.ledger.log.refresh()).is_serving)
+
+
+async def request_keys(call: Call, _: Member) -> None:
+    request = await call.read_message(KeyRequest)
+    if any(index >= max(NODE_COUNTS) for index in request.node_indices):
+        message = f"node_indices is {list(request.node_indices)}, expected indices below {max(NODE_COUNTS)}"
+        raise RefusalError(Reason.MALFORMED_REQUEST, message)
+    await call.context.runtime.key_store.request_keys(request)
+
+
+async def sign_first_root(call: Call, _: Member) -> Signed[RootStatement]:
+    return await call.context.runtime.key_store.sign_first_root(await call.read_message(RootStatement))
+
+
+ROUTES = [
+    Route("PUT", TRUST_PATH, ANY_ROLE, put_chain),
+    Route("GET", KEYS_PATH, STATUS_READER_ROLES, get_key_status),
+    Route("POST", KEY_REQUESTS_PATH, ADMINISTRATOR_ROLE, request_keys),
+    Route("POST", FIRST_ROOT_PATH, ADMINISTRATOR_ROLE, sign_first_root),
+]

@@ -1,0 +1,139 @@
+"""Keeps a process's keys, the node's key files and the pool's key records in step."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager
+from dataclasses import replace
+
+import structlog
+
+from coframe.node.keys.key_files import install_api_key_pair, read_trust_chain, save_trust_chain, update_node_keys
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.node_directory import NodeDirectory, reload_key_pairs
+from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.key_changes import KeyOffer, KeyRequest, KeyStatus
+from coframe.protocol.signatures import Signed, Signer
+from coframe.protocol.trust import RootStatement, TrustChain, TrustRoot
+from coframe.storage.metadata import MetadataStore
+
+KEY_PREFIX = "keys/"
+CHAIN_KEY = "keys/trust"
+FIRST_ROOT_KEY = "keys/first_root"  # The fingerprint of the root that the shared key has last signed.
+REQUEST_PREFIX = "keys/requests/"
+OFFER_PREFIX = "keys/offers/"
+RETRY_DELAY_S = 1.0
+
+logger = structlog.get_logger()
+
+
+def _decode_chain(value: bytes | None) -> TrustChain | None:
+    return None if value is None else decode_message(value, TrustChain)
+
+
+class KeyStore:
+    """The newest chain wins wherever it is stored, so the records are no part of the pool log's replay."""
+
+    def __init__(self, directory: NodeDirectory, node_index: int, metadata: MetadataStore, keys: NodeKeys) -> None:
+        self._directory, self._node_index, self._metadata, self.keys = directory, node_index, metadata, keys
+        self._lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                async with aclosing(self._metadata.watch(KEY_PREFIX)) as events:
+                    async for _ in events:
+                        await self.refresh_keys()
+            except (CoframeError, OSError) as error:
+                logger.warning("key_refresh_failed", error=str(error))
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def refresh_keys(self) -> dict[str, bytes]:
+        """Adopt the stored chain or replace an older one, and answer a request for a key. Return the records."""
+        async with self._lock:
+            while True:
+                records = await self._metadata.get_prefix(KEY_PREFIX)
+                stored = TrustRoot.from_confirmed_chain(
+                    self.keys.trust_root.pool_id, _decode_chain(records.get(CHAIN_KEY))
+                )
+                newest = max(stored, self.keys.trust_root, key=lambda item: item.trust_version)
+                request_id = records.get(request_key := f"{REQUEST_PREFIX}{self._node_index}")
+                offer = await self.apply_chain(newest, request_id.decode() if request_id else None)
+                puts = {} if newest is stored else {CHAIN_KEY: encode_message(newest.chain)}
+                if offer and records.get(offer_key := f"{OFFER_PREFIX}{self._node_index}") != encode_message(offer):
+                    puts[offer_key] = encode_message(offer)
+                if not puts:
+                    return records
+                await self._metadata.transact({key: records.get(key) for key in (request_key, *puts)}, puts)
+
+    async def apply_chain(self, trust_root: TrustRoot, request_id: str | None) -> KeyOffer | None:
+        key_set = trust_root.chain.key_set.message if trust_root.chain else None
+        local = await asyncio.to_thread(update_node_keys, self._directory, self._node_index, key_set, request_id)
+        if trust_root.chain is not None:
+            secrets = self.keys.adopt_keys(trust_root, local.certified)
+            try:
+                await asyncio.to_thread(save_trust_chain, self._directory, trust_root.chain)
+                if secrets and (key_pair := secrets.api_key_pairs.get(str(self._node_index))):
+                    await asyncio.to_thread(install_api_key_pair, self._directory, key_pair)
+                    await reload_key_pairs()
+            except OSError as error:
+                logger.warning("key_file_not_written", error=str(error))
+        return local.offer
+
+    async def adopt_chain(self, chain: TrustChain) -> bool:
+        """Verify and store ``chain``. Return False if the pool's chain is not older."""
+        while chain.trust_version > self.keys.trust_root.trust_version:
+            records = await self.refresh_keys()
+            current = self.keys.trust_root
+            if current.chain is None and FIRST_ROOT_KEY in records:
+                current = replace(current, fingerprint=records[FIRST_ROOT_KEY].decode())
+            if current.adopt_chain(chain) is not current:
+                is_stored = await self._metadata.transact(
+                    {key: records.get(key) for key in (CHAIN_KEY, FIRST_ROOT_KEY)}, {CHAIN_KEY: encode_message(chain)}
+                )
+                await self.refresh_keys()
+                if is_stored or self.keys.trust_root.chain == chain:
+                    return True
+        return False
+
+    async def sign_first_root(self, root: RootStatement) -> Signed[RootStatement]:
+        """Sign ``root`` with the key that the nodes share, and accept a first chain only with that root."""
+        key = self.keys.shared_key
+        if key is None or not await self._metadata.transact(
+            {CHAIN_KEY: None}, {FIRST_ROOT_KEY: hash_message(root).encode()}
+        ):
+            raise RefusalError(Reason.CONFLICT, "the pool already has a root key")
+        return Signer(key).sign_message(root)
+
+    async def request_keys(self, request: KeyRequest) -> None:
+        puts = {f"{REQUEST_PREFIX}{index}": request.request_id.encode() for index in request.node_indices}
+        await self._metadata.transact({}, puts)
+
+    async def read_status(self, node_count: int) -> KeyStatus:
+        offers = [decode_message(value, KeyOffer) for value in (await self._metadata.get_prefix(OFFER_PREFIX)).values()]
+        if (chain := self.keys.trust_root.chain) is not None:
+            key_set = chain.key_set.message
+            known_keys = {*key_set.revoked_keys, *(node.keys.signing_key for node in key_set.nodes if node.keys)}
+            offers = [offer for offer in offers if offer.keys.signing_key not in known_keys]
+        return KeyStatus(chain, tuple(offers), node_count)
+
+
+@asynccontextmanager
+async def open_key_store(directory: NodeDirectory, node_index: int, metadata: MetadataStore) -> AsyncIterator[KeyStore]:
+    """Keep the store's ``keys`` current while the context is open."""
+    chain = read_trust_chain(directory) or _decode_chain(await metadata.get(CHAIN_KEY))
+    directory_id = directory.load_pool_record().identity.pool_id
+    if chain is not None and not chain.has_directory_id(directory_id):
+        raise CoframeError(
+            f"the trust chain is of pool {chain.pool_id}, which {directory.pool_record_path} does not name"
+        )
+    pool_id, shared_key = chain.pool_id if chain else directory_id, directory.load_secrets().get_shared_key()
+    keys = NodeKeys(shared_key if pool_id == directory_id else None, pool_id)
+    store = KeyStore(directory, node_index, metadata, keys)
+    await store.apply_chain(TrustRoot.from_confirmed_chain(pool_id, chain), None)
+    task = asyncio.create_task(store.run())
+    try:
+        yield store
+    finally:
+        task.cancel()
+        await asyncio.wait([task])

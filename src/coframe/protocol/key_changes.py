@@ -1,0 +1,153 @@
+"""The messages with which the nodes offer keys, and the pure steps from one trust chain to the next."""
+
+import secrets
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from coframe.protocol.encoding import Count, Digest, Message, hash_message
+from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
+from coframe.protocol.signatures import Signed, Signer, merge_signatures
+from coframe.protocol.trust import KeySet, NodeCertificate, PoolOrigin, RevokedKey, RootStatement, TrustChain
+
+KEYS_PATH = "/v1/admin/keys"
+KEY_REQUESTS_PATH = "/v1/admin/keys/requests"
+FIRST_ROOT_PATH = "/v1/admin/keys/first-root"
+
+
+class KeyRequest(Message, frozen=True):
+    """Makes nodes generate new keys. A node signs with its previous key until the root certifies the new one."""
+
+    request_id: Digest
+    node_indices: tuple[Count, ...]
+
+
+class KeyOffer(Message, frozen=True):
+    """A key that a node has generated and stored."""
+
+    node_index: Count
+    keys: PublicKeys
+    request_id: Digest | None  # Of the last request that the node has answered.
+    replaces_lost_key: bool  # Whether the node lacks the private key of its certificate.
+
+
+class KeyStatus(Message, frozen=True):
+    chain: TrustChain | None  # None until `pool upgrade`, in a pool from a release before 0.5.0.
+    pending_offers: tuple[KeyOffer, ...]  # Those that no key set has certified or revoked.
+    node_count: Count  # That the administrator has last requested.
+    is_recovering: bool = False
+
+    @property
+    def offers(self) -> dict[int, KeyOffer]:
+        return {offer.node_index: offer for offer in self.pending_offers}
+
+    def get_region(self, node_index: int) -> str:
+        nodes = self.chain.key_set.message.nodes if self.chain else ()
+        return nodes[node_index].region if node_index < len(nodes) else get_default_region(node_index)
+
+    def list_uncertified_nodes(self) -> list[int]:
+        """Return the nodes that have no certificate, or have lost its private key."""
+        lost = {index for index, offer in self.offers.items() if offer.replaces_lost_key}
+        key_set = self.chain and self.chain.key_set.message
+        return [
+            index for index in range(self.node_count) if key_set and (index in lost or not key_set.get_node_keys(index))
+        ]
+
+
+@dataclass(frozen=True)
+class KeySetChange:
+    """What a key set changes. The empty change only adds a data key."""
+
+    node_keys: Mapping[int, PublicKeys | None] = field(default_factory=dict)  # None only revokes the node's key.
+    regions: Mapping[int, str] = field(default_factory=dict)
+    revoked_offers: Mapping[int, PublicKeys] = field(default_factory=dict)  # On the disks of revoked nodes.
+    node_count: int | None = None  # The nodes from this index on are removed.
+    api_authority: str | None = None
+    api_key_pairs: Mapping[str, str] | None = None
+    is_recovering: bool = False
+
+
+def get_default_region(node_index: int) -> str:
+    return f"node-{node_index}"
+
+
+def build_first_root(root_keys: PrivateKeys) -> Signed[RootStatement]:
+    return Signer(root_keys.signing_key).sign_message(RootStatement(1, None, (root_keys.public_keys,)))
+
+
+def build_next_root(chain: TrustChain, root_keys: PrivateKeys, next_keys: PrivateKeys) -> Signed[RootStatement]:
+    root = RootStatement(chain.root.number + 1, hash_message(chain.root), (next_keys.public_keys,))
+    return merge_signatures([Signer(keys.signing_key).sign_message(root) for keys in (next_keys, root_keys)])
+
+
+def _change_nodes(previous: Sequence[NodeCertificate], change: KeySetChange) -> tuple[NodeCertificate, ...]:
+    count = change.node_count or max([len(previous) - 1, *change.node_keys, *change.regions]) + 1
+    added = (NodeCertificate(get_default_region(index), None) for index in range(len(previous), count))
+    return tuple(
+        NodeCertificate(change.regions.get(index, node.region), change.node_keys.get(index, node.keys))
+        for index, node in enumerate([*previous, *added][:count])
+    )
+
+
+def _sign_key_set(
+    pool_id: str,
+    root: RootStatement,
+    root_keys: PrivateKeys,
+    previous: KeySet | None,
+    previous_secrets: KeySetSecrets,
+    change: KeySetChange,
+) -> Signed[KeySet]:
+    """Every key set adds a data key, so no key that it revokes can read what the nodes encrypt afterward."""
+    previous_nodes, number = (previous.nodes, previous.number + 1) if previous else ((), 1)
+    nodes = _change_nodes(previous_nodes, change)
+    node_keys = [node.keys for node in nodes if node.keys]
+    revoked = {
+        node.keys.signing_key: RevokedKey(index, node.region, number)
+        for index, node in enumerate(previous_nodes)
+        if node.keys and node.keys not in node_keys
+    }
+    # The first key set of a pool that is already running replaces the shared key, which is the pool's ID.
+    recovery_keys = (*(previous.recovery_keys if previous else [pool_id]), *revoked) if change.is_recovering else ()
+    for index, keys in change.revoked_offers.items():
+        revoked[keys.signing_key] = RevokedKey(index, None, number)
+    content = KeySetSecrets(
+        (*previous_secrets.data_keys, secrets.token_hex(32)),
+        previous_secrets.api_key_pairs if change.api_key_pairs is None else dict(change.api_key_pairs),
+    )
+    sealed_secrets = {keys.signing_key: keys.seal_secrets(content) for keys in root.keys} | {
+        node.keys.signing_key: node.keys.seal_secrets(content.select_node(index))
+        for index, node in enumerate(nodes)
+        if node.keys
+    }
+    key_set = KeySet(
+        pool=pool_id,
+        root_hash=hash_message(root),
+        number=number,
+        nodes=nodes,
+        revoked_keys=(previous.revoked_keys if previous else {}) | revoked,
+        api_authority=change.api_authority or (previous.api_authority if previous else None),
+        data_key_version=len(content.data_keys),
+        sealed_secrets=sealed_secrets,
+        recovery_keys=recovery_keys,
+        region_threshold=previous.region_threshold if previous else 1,
+    )
+    return Signer(root_keys.signing_key).sign_message(key_set)
+
+
+def build_first_chain(
+    origin: PoolOrigin | str, root: Signed[RootStatement], root_keys: PrivateKeys, change: KeySetChange
+) -> TrustChain:
+    """``origin`` is the pool's ID if that is a key, which must then have signed ``root``."""
+    pool_id = origin if isinstance(origin, str) else hash_message(origin)
+    key_set = _sign_key_set(pool_id, root.message, root_keys, None, KeySetSecrets((), {}), change)
+    return TrustChain(None if isinstance(origin, str) else origin, (root,), key_set)
+
+
+def build_next_chain(
+    chain: TrustChain, root_keys: PrivateKeys, change: KeySetChange, next_root_keys: PrivateKeys | None = None
+) -> TrustChain:
+    previous, roots = chain.key_set.message, chain.roots
+    previous_secrets = root_keys.unseal_secrets(previous.sealed_secrets)
+    if next_root_keys is not None:
+        roots, root_keys = (*roots, build_next_root(chain, root_keys, next_root_keys)), next_root_keys
+    key_set = _sign_key_set(chain.pool_id, roots[-1].message, root_keys, previous, previous_secrets, change)
+    return TrustChain(chain.origin, roots, key_set)

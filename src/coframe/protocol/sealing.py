@@ -1,0 +1,66 @@
+"""The key pairs of a node or a root, and encryption to them with HPKE (RFC 9180)."""
+
+import secrets
+from typing import Self
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from coframe.protocol.data_keys import DataKey
+from coframe.protocol.encoding import Digest, Message, decode_message, derive_bytes, encode_message
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.signatures import SigningKey
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.CHACHA20_POLY1305)
+_INFO = b"coframe v1 key set secrets"
+
+
+class KeySetSecrets(Message, frozen=True):
+    data_keys: tuple[Digest, ...]  # From version 1 to the newest.
+    api_key_pairs: dict[str, str]  # PEM, by decimal node index, from the last rotation of the API authority.
+
+    def list_data_keys(self) -> list[DataKey]:
+        return [DataKey(version, bytes.fromhex(secret)) for version, secret in enumerate(self.data_keys, 1)]
+
+    def select_node(self, node_index: int) -> "KeySetSecrets":
+        key_pairs = {index: key_pair for index, key_pair in self.api_key_pairs.items() if index == str(node_index)}
+        return KeySetSecrets(self.data_keys, key_pairs)
+
+    def __repr__(self) -> str:
+        return "KeySetSecrets(<redacted>)"
+
+
+class PublicKeys(Message, frozen=True):
+    signing_key: Digest  # Ed25519.
+    encryption_key: Digest  # X25519.
+
+    def seal_secrets(self, content: KeySetSecrets) -> bytes:
+        try:
+            public_key = X25519PublicKey.from_public_bytes(bytes.fromhex(self.encryption_key))
+            return _SUITE.encrypt(encode_message(content), public_key, _INFO)
+        except ValueError as error:
+            raise IntegrityError(f"encryption key {self.encryption_key} is invalid: {error}") from error
+
+
+class PrivateKeys:
+    """Both keys follow from one seed."""
+
+    def __init__(self, seed: str) -> None:
+        self.seed = seed
+        self.signing_key = SigningKey(bytes.fromhex(seed))
+        self._decryption_key = X25519PrivateKey.from_private_bytes(derive_bytes("encryption key", bytes.fromhex(seed)))
+        encryption_key = self._decryption_key.public_key().public_bytes_raw().hex()
+        self.public_keys = PublicKeys(self.signing_key.public_key, encryption_key)
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(secrets.token_hex(32))
+
+    def unseal_secrets(self, sealed_secrets: dict[str, bytes]) -> KeySetSecrets:
+        """Decrypt this key's item of a key set's ``sealed_secrets``."""
+        try:
+            content = _SUITE.decrypt(sealed_secrets[self.public_keys.signing_key], self._decryption_key, _INFO)
+        except (KeyError, InvalidTag) as error:
+            raise IntegrityError(f"the key set has no secrets for key {self.public_keys.signing_key}") from error
+        return decode_message(content, KeySetSecrets)
