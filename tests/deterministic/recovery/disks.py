@@ -55,11 +55,12 @@ def change_disks(pool: SimulatedPool, loss: DiskLoss, node_indices: tuple[int, .
         for host in world.nodes:
             host.disk = dict(blobs)
     elif loss is not DiskLoss.RESTART:
+        _repair_blobs(pool, (BlobKind.RECORD, BlobKind.REVISION))  # Every node gets a full copy of these.
         for index in node_indices:
             world.nodes[index].disk = dict(snapshot.disks[index]) if loss is DiskLoss.ROLLBACK else {}
         if is_majority and (len(node_indices) == len(world.nodes) or world.random.random() < 0.5):
             pool.etcd.records = dict(snapshot.records)
-    _repair_blobs(pool)
+    _repair_blobs(pool, tuple(BlobKind))
 
 
 def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> dict[str, bytes]:
@@ -92,9 +93,9 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
     return {key: value.encode() for key, value in initial.records.items()}
 
 
-def _repair_blobs(pool: SimulatedPool) -> None:
+def _repair_blobs(pool: SimulatedPool, kinds: tuple[BlobKind, ...]) -> None:
     """Repair is not simulated. It completes before the next outage."""
-    blobs = {blob: data for host in pool.world.nodes for blob, data in host.disk.items()}
+    blobs = {blob: data for host in pool.world.nodes for blob, data in host.disk.items() if blob.kind in kinds}
     for host in pool.world.nodes:
         host.disk |= blobs
 

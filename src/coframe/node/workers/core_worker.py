@@ -20,6 +20,7 @@ from coframe.node.health.node_health import HEALTH_PATH, measure_health
 from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.driver import LogDriver
+from coframe.node.recovery.lost_payloads import abort_round_without_payloads
 from coframe.node.recovery.restore import continue_earlier_recovery
 from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.rounds.active_round import RoundFollower
@@ -117,6 +118,7 @@ class CoreWorker:
             self._log_driver.run(),
             self._opener.run(),
             self._run_rounds(),
+            abort_round_without_payloads(self._ledger, self._view, self._runtime.blobs, settings.node_index),
             self._reducer.raise_input_error(),
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )

@@ -1,0 +1,51 @@
+"""Ends a resumed round that can never publish, because the metadata comes from a newer disk than most blobs.
+
+That happens if a majority of the nodes starts from snapshots beside a node whose disk is current. A recovery does
+not read the payloads, since that would delay every restart.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec import UNSET
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.timing import FAILOVER_S
+from coframe.node.recovery.chain_plan import has_blob
+from coframe.node.recovery.mode import Serving
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.round_view import RoundView
+from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.rounds import Refusal
+from coframe.storage.blobs import BlobStore
+
+LOST_PAYLOAD_ABORT = Refusal(Reason.ROUND_ABORTED, "the nodes started from disks that lack a delta of this round")
+
+
+async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: BlobStore, node_index: int) -> None:
+    """Runs until it is cancelled. It reads payloads only while a resumed round stays closed."""
+
+    def is_resumed_and_closed() -> bool:
+        mode, state = ledger.log.state.mode, view.state
+        is_resumed = (
+            isinstance(mode, Serving) and mode.plan is not None and mode.plan.round_number == state.round_number
+        )
+        return is_resumed and state.phase == "closed" and state.abort is UNSET
+
+    async def check_payloads(state: RoundState) -> None:
+        while True:
+            await asyncio.sleep(FAILOVER_S * (1 + node_index))
+            with suppress(CoframeError):  # Only a reply of enough nodes shows that a blob is absent.
+                for slot in await ledger.list_slots(state.round_number):
+                    if slot.is_accepted and not await has_blob(blobs, slot.commitment.message.payload):
+                        await ledger.close_round(state, LOST_PAYLOAD_ABORT)
+                        break
+                else:
+                    await asyncio.Future()
+
+    while True:
+        await view.changes.wait_until(is_resumed_and_closed)
+        state = view.state
+        await run_until_first(
+            check_payloads(state), view.changes.wait_until(lambda state=state: view.state is not state)
+        )
