@@ -5,7 +5,7 @@ import pytest
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.cli.pool.upgrade_check import find_outdated_programs
-from tests.node.cluster.test_restore import recover_pool, restore_cluster, run_command
+from tests.node.cluster.test_restore import restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -17,8 +17,9 @@ async def test_site_that_may_have_taken_part_in_a_lost_round_blocks_an_upgrade(p
             await write_backup(pool.administrator, pool_path.parent / "backup")
             if has_lost_round:
                 await pool.run_round(1)
+            await pool.wait_for_finality()
+            await run_command(pool_path, "status")
         async with restore_cluster(pool) as cluster:
-            await recover_pool(pool, "a")
-            await run_command(cluster.directory, "reconcile")
-            outdated = await find_outdated_programs(pool.administrator, 4)
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            outdated = await find_outdated_programs(pool.administrator)
     assert (outdated.sites, outdated.idle_sites) == (({"a": None}, {}) if has_lost_round else ({}, {"a": None}))

@@ -43,9 +43,9 @@ async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: B
                 else:
                     await asyncio.Future()
 
+    async def supervise_round(state: RoundState) -> None:
+        await run_until_first(check_payloads(state), view.changes.wait_until(lambda: view.state is not state))
+
     while True:
         await view.changes.wait_until(is_resumed_and_closed)
-        state = view.state
-        await run_until_first(
-            check_payloads(state), view.changes.wait_until(lambda state=state: view.state is not state)
-        )
+        await supervise_round(view.state)
