@@ -3,14 +3,18 @@
 import pytest
 from msgspec.structs import replace
 
+from coframe.node.settings import build_address
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState, Slot
+from coframe.node.state.node_set import START_ID_KEY, START_ID_VARIABLE, fence_worker
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member
+from coframe.protocol.nodes import NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RefusedAttempt, RoundResult, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.metadata.store import Transaction
 from tests.node.api_pool import expect_refusal
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
@@ -143,3 +147,13 @@ async def test_only_the_current_state_admits_a_pin_or_an_attempt(store):
         state = await check_states(await ledger.close_round(state, skip))
         result = RoundResult(number, GENESIS.config, 0, hash_message(GENESIS), skip)
         await check_states(await ledger.end_round(state, result, None, RoundCarryover()))
+
+
+async def test_worker_of_a_single_node_writes_nothing_before_its_start_is_recorded(store, monkeypatch):
+    monkeypatch.setenv(START_ID_VARIABLE, "this start")
+    await store.transact({}, {START_ID_KEY: b"earlier start"})
+    fence_worker(store, NodeSet.build_initial((build_address("node.example", 7400),)))
+    with pytest.raises(UnavailableError, match=START_ID_KEY):
+        await store.transact({}, {"key": b"value"})
+    await store.commit_transaction(Transaction({}, {START_ID_KEY: b"this start"}, (), ()))
+    assert await store.transact({}, {"key": b"value"})

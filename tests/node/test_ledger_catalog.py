@@ -11,8 +11,7 @@ from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal
-from coframe.storage.metadata.checksums import STAGE_KEY
-from tests.release.vectors import GENESIS, RECORD_4, REVISION_4
+from tests.release.vectors import RECORD_4, REVISION_4
 
 
 @pytest.mark.parametrize(
@@ -56,25 +55,6 @@ async def test_only_this_pools_report_of_a_lost_round_names_submissions(monkeypa
     catalog = LedgerCatalog(None, SimpleNamespace(read_blob=read_report))
     catalog._ledger = SimpleNamespace(get_state=get_state, get_result=get_result)
     assert await catalog.list_lost_submissions(1, {"own", "other"}) == expected
-
-
-@pytest.mark.parametrize("is_upgrade_complete", [False, True])
-async def test_reports_are_evicted_only_once_no_node_can_return_to_an_earlier_release(is_upgrade_complete):
-    """The node has run this release in both cases."""
-    records = {STAGE_KEY: b"1"} if is_upgrade_complete else {}
-    metadata = SimpleNamespace(
-        get=AsyncMock(side_effect=records.get),
-        get_prefix=AsyncMock(
-            side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
-        ),
-        transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
-    )
-    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(archive_url="", retention_round_count=0))
-    catalog = LedgerCatalog(metadata, blobs)
-    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
-    catalog._ledger.get_state.return_value = RoundState("ended", GENESIS)
-    catalog._list_config_blobs = AsyncMock(return_value=[])
-    assert [(await catalog.get_progress()).may_evict_reports for _ in range(2)] == [is_upgrade_complete] * 2
 
 
 async def test_best_revision_from_before_a_pending_revert_is_in_use():
@@ -142,35 +122,26 @@ async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not
 
 
 @pytest.mark.parametrize(
-    ("archive_urls", "is_upgrade_complete", "is_space_requested", "expected"),
+    ("archive_urls", "is_space_requested", "expected"),
     [
-        (("/mnt/a", "/mnt/a", ""), True, True, (False, True)),
-        (("s3://a", "s3://b", "s3://a"), True, False, (False, True)),
-        (("s3://a", "s3://a/", "s3://a"), True, False, (True, False)),
-        (("/mnt/a", "/mnt/b", "/mnt/a"), True, False, (True, False)),
-        (("/mnt/a", "/mnt/a", None), True, True, (False, True)),
-        (("/mnt/a", "/mnt/a", None), True, False, (False, False)),
-        (("/mnt/a", "/mnt/a", None), False, False, (False, False)),
-        (("/mnt/a", "/mnt/a", None), False, True, (True, False)),
-        (("", "/mnt/a", "/mnt/a"), True, False, (False, True)),
+        (("/mnt/a", "/mnt/a", ""), True, (False, True)),
+        (("s3://a", "s3://b", "s3://a"), False, (False, True)),
+        (("s3://a", "s3://a/", "s3://a"), False, (True, False)),
+        (("/mnt/a", "/mnt/b", "/mnt/a"), False, (True, False)),
+        (("/mnt/a", "/mnt/a", None), True, (False, True)),
+        (("/mnt/a", "/mnt/a", None), False, (False, False)),
+        (("", "/mnt/a", "/mnt/a"), False, (False, True)),
     ],
 )
-async def test_node_evicts_only_while_all_nodes_publish_its_archive(
-    archive_urls, is_upgrade_complete, is_space_requested, expected
-):
+async def test_node_evicts_only_while_all_nodes_publish_its_archive(archive_urls, is_space_requested, expected):
     """None is a node that publishes nothing. ``expected`` has node 0's ``may_evict``, and whether it has a conflict."""
-    progress = await fetch_first_progress(archive_urls, is_upgrade_complete, is_space_requested)
+    progress = await fetch_first_progress(archive_urls, is_space_requested)
     assert (progress.may_evict, progress.archive_conflict is not None) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of 0.3.0 does not publish its archive_url")
-async def test_full_node_evicts_nothing_beside_an_earlier_release_without_the_archive():
-    assert not (await fetch_first_progress(("/mnt/a", "/mnt/a", None), False, True)).may_evict
-
-
-async def fetch_first_progress(archive_urls, is_upgrade_complete: bool, is_space_requested: bool):
+async def fetch_first_progress(archive_urls, is_space_requested: bool):
     """Return the progress of node 0, after each node has published its archive."""
-    records = {STAGE_KEY: b"1"} if is_upgrade_complete else {}
+    records = {}
     metadata = SimpleNamespace(
         get=AsyncMock(side_effect=records.get),
         get_prefix=AsyncMock(

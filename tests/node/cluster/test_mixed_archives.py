@@ -5,11 +5,18 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
-from coframe.node.state.archives import ARCHIVE_PREFIX, NO_ARCHIVE, NODE_MARKER_PREFIX, describe_missing_archive
+from coframe.node.state.archives import (
+    ARCHIVE_PREFIX,
+    NO_ARCHIVE,
+    NODE_MARKER_PREFIX,
+    POOL_MARKER_KEY,
+    describe_missing_archive,
+)
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.storage.blobs import read_maintenance_status
@@ -18,6 +25,7 @@ from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.node.cluster.training_pool import TrainingPool
 from tests.storage.blobs.s3_server import S3Server
 
@@ -153,3 +161,33 @@ async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path,
         assert await pool.administrator.download_blob(blob) == data
         with expect_refusal(Reason.NOT_FOUND):
             await pool.administrator.download_blob(describe_blob(BlobKind.SUBMISSION, 1, b"on no node"))
+
+
+async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(pool_path, tmp_path):
+    """The backup precedes the first eviction, so only the site's log identifies the archive."""
+    for name in ("archive", "other"):
+        (tmp_path / name / "v1").mkdir(parents=True)
+    storage = StorageOptions(archive_url=str(tmp_path / "archive"), local_round_count=1)
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+    async with TrainingPool(pool_path, 1, 1, options=options) as pool:
+        async with LocalCluster(pool_path) as cluster, open_metadata(cluster.get_node_directory(0)) as store:
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            assert await store.get(POOL_MARKER_KEY) is None
+            await pool.run_round(2)
+            await wait_until(lambda: store.get(POOL_MARKER_KEY))
+            await pool.run_round(3)
+        path = (cluster := restore_cluster(pool)).get_node_directory(0).path
+        wrong_storage = replace(storage, archive_url=str(tmp_path / "other"))
+        save_settings(path, replace(read_settings_file(path), storage=wrong_storage))
+        async with cluster:
+            await recover_pool(pool, "a")
+            await pool.run_round(4)
+
+            async def is_archive_named() -> bool:
+                status = read_maintenance_status(cluster.get_node_directory(0).blobs_directory)
+                assert status is None or status.lost_count == 0
+                return status is not None and "another archive or an outdated copy" in (status.last_error or "")
+
+            await wait_until(is_archive_named)

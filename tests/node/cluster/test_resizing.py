@@ -107,7 +107,7 @@ async def test_a_worker_of_the_old_nodes_cannot_write(pool_path):
         assert await swap_node_set(store, initial, requested)
         assert await worker.metadata.transact({}, {"record": b"early"})
         assert await swap_node_set(store, requested, plan_healthy_step(requested))
-        with pytest.raises(UnavailableError, match="is being replaced"):
+        with pytest.raises(UnavailableError, match="may not write now"):
             await worker.metadata.transact({}, {"record": b"late"})
         assert await store.get("record") == b"early"
 

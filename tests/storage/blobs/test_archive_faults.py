@@ -172,23 +172,15 @@ async def test_cancelled_read_of_the_archive_serves_the_next_request(start_clust
     assert (bytes(await store.get(blob)), reads) == (pool.contents[blob], [blob])
 
 
-@pytest.mark.parametrize("may_evict_reports", [True, False])
-async def test_reports_take_a_bounded_share_of_the_disk(start_cluster, root, monkeypatch, may_evict_reports):
+async def test_reports_take_a_bounded_share_of_the_disk(start_cluster, root):
     pool = await start_pool(start_cluster, root, capacity_bytes=1_000_000)
-    get_progress = pool.get_progress
-
-    async def get_mixed_progress():
-        return replace(await get_progress(), may_evict_reports=False)
-
-    if not may_evict_reports:
-        monkeypatch.setattr(pool, "get_progress", get_mixed_progress)
     for _ in range(8):
         await pool.save_blob(20_000, BlobKind.RECORD)
         statuses = await pool.end_round()
     assert all(status.is_repair_complete for status in statuses)
-    for store in pool.cluster.stores.values() if may_evict_reports else ():
+    for store in pool.cluster.stores.values():
         assert len(store.directory.list_rounds()) <= 3
-    for blob in list(pool.contents)[-2 if may_evict_reports else 0 :]:
+    for blob in list(pool.contents)[-2:]:
         pool.cluster.check_invariant(blob, pool.contents[blob])
     await pool.check_reads(0)
 

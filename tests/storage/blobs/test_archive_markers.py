@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.health.durability import assess_durability
+from coframe.node.recovery.start import begin_recovery
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
     NODE_MARKER_PREFIX,
@@ -19,6 +20,7 @@ from coframe.node.state.archives import (
     ArchiveMarkers,
     encode_archive_url,
 )
+from coframe.node.state.ledger import Ledger
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.status import Durability, NodeHealth, NodeStatus
@@ -26,6 +28,8 @@ from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive, format_key
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.maintenance import Maintenance
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.node.pool_keys import NODE_KEYS
+from tests.release.vectors import ADMINISTRATOR, GENESIS
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.s3_server import S3Server
 from tests.storage.blobs.store_cluster import wait_until
@@ -40,7 +44,9 @@ class MarkedCluster(MaintainedCluster):
         self.directory = directory
 
     def get_markers(self, node: int) -> ArchiveMarkers:
-        return ArchiveMarkers(self.metadata, self.cluster.stores[node], "pool key")
+        return ArchiveMarkers(
+            self.metadata, Ledger(self.metadata, NODE_KEYS).log, self.cluster.stores[node], "pool key"
+        )
 
     async def restart_node(self, node: int, archive_name: str) -> None:
         (self.directory / archive_name / "v1").mkdir(parents=True, exist_ok=True)
@@ -81,6 +87,7 @@ async def pool(start_cluster, tmp_path, monkeypatch):
     create_database(tmp_path / "metadata.sqlite")
     async with AsyncExitStack() as stack:
         stack.push_async_callback((metadata := SqliteStore(tmp_path / "metadata.sqlite")).close)
+        await Ledger(metadata, NODE_KEYS).initialize(GENESIS, ADMINISTRATOR, None)
         yield MarkedCluster(await start_cluster(3, local_round_count=0), metadata, tmp_path)
 
 
@@ -156,7 +163,7 @@ async def test_node_that_stays_on_the_original_of_a_copied_archive_evicts_nothin
 
 @pytest.mark.parametrize("has_markers", [True, False])
 async def test_pool_without_records_adopts_its_archive(pool, has_markers):
-    """A restore starts without the records, and an archive of 0.3.0 also has no markers."""
+    """A backup of an earlier release lacks the records, and an archive of 0.3.0 also has no markers."""
     await pool.restart_nodes("aaa")
     await pool.evict_blob()
     await pool.metadata.transact({}, {}, [ARCHIVE_PREFIX])
@@ -167,13 +174,10 @@ async def test_pool_without_records_adopts_its_archive(pool, has_markers):
     await pool.check_reads(0)
 
 
-async def test_only_nodes_of_earlier_releases_count_without_a_marker(pool):
+async def test_first_eviction_needs_the_markers_of_a_majority(pool):
     await pool.restart_node(0, "a")
-    await pool.get_markers(0).prepare_eviction()
-    assert await pool.metadata.get(POOL_MARKER_KEY) is None
-    await pool.metadata.transact({}, {f"{ARCHIVE_PREFIX}{node}": b"a directory" for node in (1, 2)})
     with pytest.raises(UnavailableError, match="1 of 3 nodes"):
-        await pool.get_markers(0).prepare_eviction()
+        await pool.get_markers(0).prepare_eviction(1)
 
 
 async def test_refused_eviction_names_the_failed_write_of_the_marker(pool, monkeypatch):
@@ -183,7 +187,7 @@ async def test_refused_eviction_names_the_failed_write_of_the_marker(pool, monke
     write_marker = AsyncMock(side_effect=UnavailableError("access denied"))
     monkeypatch.setattr(pool.cluster.stores[0].archive, "write_marker", write_marker)
     with pytest.raises(UnavailableError, match="access denied"):
-        await pool.get_markers(0).prepare_eviction()
+        await pool.get_markers(0).prepare_eviction(1)
 
 
 async def test_loss_in_the_archive_of_the_pool_is_reported(pool):
@@ -240,7 +244,6 @@ async def test_renewal_adds_no_pool_marker_to_a_wrong_archive(pool):
     assert f"lacks {MARKER_PREFIX}/pool-" in await pool.get_markers(0).describe_wrong_archive()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-archive-answers-not-found.md")
 async def test_outdated_copy_of_the_archive_reports_no_loss(pool):
     await pool.restart_nodes("aaa")
     await pool.evict_blob()
@@ -250,12 +253,26 @@ async def test_outdated_copy_of_the_archive_reports_no_loss(pool):
     assert (await pool.run_passes())[0].lost_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-archive-answers-not-found.md")
-async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(pool):
+async def test_pool_keeps_one_marker_and_accepts_a_later_one(pool):
+    """After a restore, the archive has the markers of evictions that followed the backup."""
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    earlier = await pool.metadata.get(POOL_MARKER_KEY)
+    await pool.evict_blob()
+    paths = (pool.directory / "a" / MARKER_PREFIX).glob(earlier.decode().removesuffix("1") + "*")
+    assert [path.name.encode() for path in paths] == [await pool.metadata.get(POOL_MARKER_KEY)] != [earlier]
+    for marker in (earlier, earlier.removesuffix(b"-1")):  # The last is the form of release 0.4.0.
+        await pool.metadata.transact({}, {POOL_MARKER_KEY: marker})
+        assert await pool.get_markers(0).describe_wrong_archive() is None
+
+
+async def test_recovering_pool_evicts_nothing_and_reports_no_loss(pool):
     await pool.restart_nodes("aaa")
     await pool.evict_blob()
     await pool.metadata.transact({}, {}, [ARCHIVE_PREFIX])
+    await begin_recovery(pool.metadata)
     await pool.restart_nodes("bbb")
+    assert await pool.attempt_eviction() == {0, 1, 2}
     assert (await pool.run_passes())[0].lost_count == 0
 
 
@@ -265,3 +282,5 @@ async def test_s3_archive_lists_only_its_own_markers(tmp_path, request):
     archive, other = (S3Archive(server.url + suffix, server.options) for suffix in ("", "-typo"))
     await archive.write_marker("pool-1")
     assert (await archive.list_markers(), await other.list_markers()) == ({"pool-1"}, set())
+    await archive.delete_marker("pool-1")
+    assert not await archive.list_markers()

@@ -56,7 +56,7 @@ class ApiContext:
 
     @cached_property
     def archive_markers(self) -> ArchiveMarkers:
-        return ArchiveMarkers(self.runtime.metadata, self.runtime.blobs, self.runtime.identity.pool_id)
+        return ArchiveMarkers(self.runtime.metadata, self.ledger.log, self.runtime.blobs, self.runtime.identity.pool_id)
 
     @cached_property
     def releases(self) -> ReleaseRecorder:

@@ -13,7 +13,7 @@ from coframe.node.etcd.resizing import confirm_change, list_unrepaired_nodes, pl
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
-from coframe.node.state.node_set import fetch_node_set, swap_node_set
+from coframe.node.state.node_set import fetch_node_set, request_node_set
 from coframe.node.state.retention import RETENTION_PREFIX, get_longest_retention
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
@@ -72,7 +72,7 @@ async def put_target(call: Call, _: Member) -> NodeSet:
             check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
         urls = [format_url(node.host, node.api_port, runtime.settings.tls) for node in request.target]
         await check_sites_can_follow(call.context, urls)
-        await swap_node_set(runtime.metadata, current, requested)
+        await request_node_set(call.context.ledger.log, current, requested)
     return current
 
 

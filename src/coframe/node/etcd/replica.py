@@ -29,7 +29,7 @@ from coframe.node.ownership import claim_recreated_volume
 from coframe.node.recovery.start import begin_recovery
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
-from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
+from coframe.node.state.node_set import NODE_SET_KEY, START_ID_KEY, decode_node_set, fetch_node_set, swap_node_set
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata import MetadataStore
@@ -178,21 +178,23 @@ class MetadataReplica:
                 raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")
             log.warning("waiting_for_other_nodes", cause=problem)
             await asyncio.sleep(MISSING_DATABASE_POLL_INTERVAL_S)
-        is_recovering = state.has_served or await self._try_recovery()
+        is_recovering = await self._try_recovery(is_needed := not state.has_served)
         state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
-        await run_until_first(self._serve_store(None), *([] if is_recovering else [self._retry_recovery()]))
+        await run_until_first(self._serve_store(None), *([] if is_recovering else [self._retry_recovery(is_needed)]))
 
-    async def _try_recovery(self) -> bool:
+    async def _try_recovery(self, is_needed: bool) -> bool:
         async with open_metadata(self._directory) as store:
             try:
-                await begin_recovery(store)
+                if is_needed:
+                    await begin_recovery(store)
+                await store.transact({}, {START_ID_KEY: self._state.start_id.encode()})
             except UnavailableError:
                 return False
         return True
 
-    async def _retry_recovery(self) -> None:
-        """On a full disk the node serves reads and frees space. The workers' writes fail for as long as this one."""
-        while not await self._try_recovery():
+    async def _retry_recovery(self, is_needed: bool) -> None:
+        """On a full disk the node serves reads and frees space. The workers write nothing until this one succeeds."""
+        while not await self._try_recovery(is_needed):
             await asyncio.sleep(TICK_S)
         await asyncio.Event().wait()
 

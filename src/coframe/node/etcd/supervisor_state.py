@@ -1,6 +1,7 @@
 """What a supervisor knows of the pool's nodes, and what it tells the other supervisors."""
 
 import asyncio
+import secrets
 import ssl
 from collections.abc import Sequence
 
@@ -45,6 +46,7 @@ class SupervisorState:
         self.changes = Notifier()
         self.has_duplicate = False  # In the last poll, another process answered at this node's address.
         self.has_served = False  # The store has served since this process started.
+        self.start_id = secrets.token_hex(16)
         self._session = session
         self._peer_certificate_problem: str | None = None
 

@@ -26,6 +26,7 @@ EventKind = Literal[
     "settings_changed",
     "keys_changed",
     "nodes_changed",
+    "archive_changed",
     "witnesses_changed",
     "round_opened",
     "round_ended",

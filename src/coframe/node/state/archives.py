@@ -1,9 +1,12 @@
 """The records through which the nodes agree on the archive before any of them evicts a blob."""
 
+import re
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
+from coframe.node.recovery.pool_log import PoolLog, RecoveringError
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs import BlobStore
@@ -13,7 +16,32 @@ from coframe.storage.metadata import MetadataStore
 ARCHIVE_PREFIX = "nodes/archive/"  # By node index. NO_ARCHIVE is written only if another record exists.
 NO_ARCHIVE = b"no archive"
 NODE_MARKER_PREFIX = f"{ARCHIVE_PREFIX}marker/"  # By node index: the marker that the node has written to its archive.
-POOL_MARKER_KEY = f"{ARCHIVE_PREFIX}pool_marker"  # Written once: the marker of the archive that has the evicted blobs.
+# The marker of the archive that has the evicted blobs. It is in the pool log, so a restored pool has it too.
+POOL_MARKER_KEY = f"{ARCHIVE_PREFIX}pool_marker"
+POOL_MARKER_PATTERN = re.compile(r"pool-([0-9a-f]+)(?:-([0-9]+))?")
+
+
+class PoolMarker(NamedTuple):
+    """A copy of the archive lacks the markers of later evictions."""
+
+    archive_id: str
+    round_number: int  # The newest that had ended at an eviction. Release 0.4.0 wrote none, which counts as 0.
+
+    @property
+    def name(self) -> str:
+        return f"pool-{self.archive_id}-{self.round_number}" if self.round_number else f"pool-{self.archive_id}"
+
+    def is_covered(self, markers: Iterable["PoolMarker"]) -> bool:
+        return any(item.archive_id == self.archive_id and item.round_number >= self.round_number for item in markers)
+
+
+def _parse_pool_markers(names: Iterable[str]) -> list[PoolMarker]:
+    matches = filter(None, map(POOL_MARKER_PATTERN.fullmatch, names))
+    return [PoolMarker(match[1], int(match[2] or 0)) for match in matches]
+
+
+def _get_pool_marker(records: Mapping[str, bytes]) -> PoolMarker | None:
+    return next(iter(_parse_pool_markers([records.get(POOL_MARKER_KEY, b"").decode()])), None)
 
 
 def encode_archive_url(archive_url: str) -> bytes:
@@ -24,7 +52,7 @@ def encode_archive_url(archive_url: str) -> bytes:
 
 
 def list_archives(records: Mapping[str, bytes], node_count: int) -> list[bytes | None]:
-    """Return the record of each of the first ``node_count`` nodes, or None. Nodes before 0.4.0 have none."""
+    """Return the record of each of the first ``node_count`` nodes, or None."""
     return [records.get(f"{ARCHIVE_PREFIX}{index}") for index in range(node_count)]
 
 
@@ -57,7 +85,8 @@ class ArchiveMarkers:
     Each method reads the records before it lists the markers, since a marker is written before its record.
     """
 
-    def __init__(self, metadata: MetadataStore, blobs: BlobStore, pool_id: str) -> None:
+    def __init__(self, metadata: MetadataStore, log: PoolLog, blobs: BlobStore, pool_id: str) -> None:
+        self._log = log
         self._metadata = metadata
         self._blobs = blobs
         self._pool_id = pool_id
@@ -81,35 +110,43 @@ class ArchiveMarkers:
         if (archive := self._blobs.archive) is None:
             return
         records = await self._metadata.get_prefix(ARCHIVE_PREFIX)
-        keys = (POOL_MARKER_KEY, f"{NODE_MARKER_PREFIX}{self._node_index}")
-        for marker in {records[key].decode() for key in keys if key in records} & await archive.list_markers():
-            await archive.write_marker(marker)
+        names, recorded = await archive.list_markers(), _get_pool_marker(records)
+        renewed = {item.name for item in _parse_pool_markers(names) if recorded and recorded.is_covered([item])}
+        for name in names & {*renewed, records.get(f"{NODE_MARKER_PREFIX}{self._node_index}", b"").decode()}:
+            await archive.write_marker(name)
 
     async def describe_wrong_archive(self) -> str | None:
         """Return why a blob that this node's archive lacks may be in another, or None if it is gone."""
+        if self._blobs.archive is not None and not (await self._log.refresh()).is_serving:
+            return "the pool is recovering the record that identifies its archive"
         return await self._describe_conflict(await self._metadata.get_prefix(ARCHIVE_PREFIX))
 
-    async def prepare_eviction(self) -> None:
-        """Raise ``UnavailableError`` unless this node has the pool's archive. The first eviction records that."""
+    async def prepare_eviction(self, ended_round_number: int) -> None:
+        """Raise ``UnavailableError`` unless this node has the pool's archive, and record that it gets more blobs."""
+        if not (await self._log.refresh()).is_serving:
+            raise RecoveringError
         records = await self._metadata.get_prefix(ARCHIVE_PREFIX)
         if conflict := await self._describe_conflict(records):
             raise UnavailableError(conflict)
-        if POOL_MARKER_KEY in records or (archive := self._blobs.archive) is None:
+        recorded, archive = _get_pool_marker(records), self._blobs.archive
+        if archive is None or (recorded is not None and recorded.round_number >= ended_round_number):
             return
-        # A node before 0.4.0 publishes nothing, and full disks must not stop the rounds during an upgrade.
-        unknown_count = list_archives(records, self._node_count).count(None)
-        markers = await archive.list_markers()
-        shared_count = 1 + sum(marker in markers for marker in self._get_other_markers(records).values())
-        if 2 * (shared_count + unknown_count) <= self._node_count:
+        names = await archive.list_markers()
+        shared_count = 1 + sum(marker in names for marker in self._get_other_markers(records).values())
+        if recorded is None and 2 * shared_count <= self._node_count:
             await self.publish_marker()  # Its error is the cause if the archive is read-only.
             raise UnavailableError(
                 f"{shared_count} of {self._node_count} nodes have written to the archive "
                 f"{self._blobs.options.archive_url}, expected a majority, so no blob is evicted"
             )
-        if 2 * shared_count > self._node_count:
-            await archive.write_marker(marker := f"pool-{secrets.token_hex(16)}")
-            with suppress(RefusalError):  # A pool whose metadata is full still needs its disk space.
-                await self._metadata.transact({POOL_MARKER_KEY: None}, {POOL_MARKER_KEY: marker.encode()})
+        marker = PoolMarker(recorded.archive_id if recorded else secrets.token_hex(16), ended_round_number)
+        await archive.write_marker(marker.name)
+        with suppress(RefusalError):  # A pool whose metadata is full still needs its disk space.
+            expected, puts = {POOL_MARKER_KEY: records.get(POOL_MARKER_KEY)}, {POOL_MARKER_KEY: marker.name.encode()}
+            await self._log.transact(expected, puts, event="archive_changed")
+            for earlier in _parse_pool_markers(names):
+                if earlier != marker and earlier.is_covered([marker]):
+                    await archive.delete_marker(earlier.name)
 
     def _get_other_markers(self, records: Mapping[str, bytes]) -> dict[int, str]:
         return {
@@ -126,11 +163,11 @@ class ArchiveMarkers:
         if (conflict := describe_missing_archive(archives, self._node_index)) or self._blobs.archive is None:
             return conflict
         markers, other_markers = await self._blobs.archive.list_markers(), self._get_other_markers(records)
-        if (pool_marker := records.get(POOL_MARKER_KEY, b"").decode()) and pool_marker not in markers:
+        if (pool_marker := _get_pool_marker(records)) and not pool_marker.is_covered(_parse_pool_markers(markers)):
             return (
-                f"the archive {url} of node {self._node_index} lacks {MARKER_PREFIX}/{pool_marker}, so it is not the "
-                "one with the evicted blobs, and the node evicts nothing; correct archive_url, or copy all of that "
-                "archive into this one, or, if that archive is lost, create an empty object with this key"
+                f"the archive {url} of node {self._node_index} lacks {MARKER_PREFIX}/{pool_marker.name}, so it is "
+                "another archive or an outdated copy, and the node evicts nothing; correct archive_url, or copy all of "
+                "the pool's archive into this one, or, if that is lost, create an empty object with this key"
             )
         absent_nodes = [index for index, marker in other_markers.items() if marker not in markers]
         if absent_nodes and 2 * (1 + len(other_markers) - len(absent_nodes)) <= self._node_count:

@@ -15,6 +15,7 @@ from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE, compute_round_block_size
 from coframe.node.recovery.log_state import WITNESSES_KEY
 from coframe.node.recovery.pool_log import PoolLog
+from coframe.node.state.archives import POOL_MARKER_KEY
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.blobs import BlobRef
@@ -71,6 +72,7 @@ LOGGED_PREFIXES = (
     CONFIG_PREFIX,
     CARRYOVER_KEY,
     WITNESSES_KEY,
+    POOL_MARKER_KEY,
 )
 MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 

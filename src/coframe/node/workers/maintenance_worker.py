@@ -35,7 +35,6 @@ from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
-from coframe.storage.metadata.checksums import STAGE_KEY
 
 
 class LedgerCatalog:
@@ -47,7 +46,6 @@ class LedgerCatalog:
         self._blobs = blobs
         self._records = Records(self._ledger, blobs)
         self._reference_payloads = 0, frozenset[BlobRef]()  # With the number of expired rounds.
-        self._may_evict_reports = False
 
     async def _exchange_retention(self, ended_round_number: int) -> tuple[int, int]:
         """Publish this node's ``retention_round_count``, and return the longest of all nodes and the presumed one."""
@@ -72,11 +70,8 @@ class LedgerCatalog:
         archives = list_archives(values | {key: value}, peers.node_count)
         conflict = describe_archive_conflict(archives, peers.node_index)
         if conflict is None and value != NO_ARCHIVE and None in archives:
-            # A node of an earlier release publishes nothing, and full disks must not stop the rounds during an upgrade.
             if not self._blobs.directory.space.is_space_requested():
                 return False, None
-            if not await self._check_report_eviction():
-                return True, None
             conflict = (
                 f"node {archives.index(None)} has not run since archive_url was set, so no blob is evicted; "
                 "start it with the same value, or replace it"
@@ -90,12 +85,6 @@ class LedgerCatalog:
             with suppress(RefusalError):
                 await self._metadata.transact({EXPIRED_ROUND_KEY: value}, {EXPIRED_ROUND_KEY: b"%d" % round_number})
         return max(round_number, int(value or 0))
-
-    async def _check_report_eviction(self) -> bool:
-        """Return whether all nodes expect evicted reports. Until ``STAGE_KEY`` exists, one can return to 0.3.0."""
-        if self._blobs.archive is not None and not self._may_evict_reports:
-            self._may_evict_reports = await self._metadata.get(STAGE_KEY) is not None
-        return self._may_evict_reports
 
     async def _list_config_blobs(self, config: BlobRef) -> list[BlobRef]:
         with suppress(RefusalError):  # The check of round 0 reports a configuration that cannot be read.
@@ -122,7 +111,6 @@ class LedgerCatalog:
             state.phase == "closed",
             frozenset(filter(None, blobs_in_use)),
             retention_round_count,
-            may_evict_reports=await self._check_report_eviction(),
             presumed_retention_round_count=presumed_retention_round_count,
             may_evict=may_evict,
             archive_conflict=archive_conflict,
@@ -183,7 +171,8 @@ class LedgerCatalog:
 async def run_maintenance_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime:
         owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
-        markers = ArchiveMarkers(runtime.metadata, runtime.blobs, runtime.identity.pool_id)
+        log = Ledger(runtime.metadata, runtime.keys).log
+        markers = ArchiveMarkers(runtime.metadata, log, runtime.blobs, runtime.identity.pool_id)
         await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path, markers).run()
 
 

@@ -23,6 +23,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files
 from coframe.node.startup import prepare_node_directory
+from coframe.node.state.node_set import START_ID_VARIABLE
 from coframe.node.workers.liveness import (
     BUSY_TIMEOUT_FACTOR,
     HEARTBEAT_DESCRIPTOR_VARIABLE,
@@ -152,7 +153,7 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
         _, is_serving, is_draining = role = get_role()
         may_serve = asyncio.Event()
         role_commands = commands if is_serving else draining_commands if is_draining else []
-        environment = _build_worker_environment(settings, role_changed_at)
+        environment = _build_worker_environment(settings, role_changed_at) | {START_ID_VARIABLE: state.start_id}
         workers = [supervise_worker(command, environment, may_serve) for command in role_commands]
         await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving), *workers)
         role_changed_at = time.monotonic()

@@ -85,6 +85,9 @@ class Archive(ABC):
     async def list_markers(self) -> set[str]: ...
 
     @abstractmethod
+    async def delete_marker(self, name: str) -> None: ...
+
+    @abstractmethod
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         """Return None unless the object exists and has ``size`` bytes."""
 
@@ -144,6 +147,9 @@ class DirectoryArchive(Archive):
             write_file_atomically(self._root / MARKER_PREFIX / name, b"")
 
         await self._run_in_archive(write_file)
+
+    async def delete_marker(self, name: str) -> None:
+        await self._run_in_archive(partial((self._root / MARKER_PREFIX / name).unlink, missing_ok=True))
 
     async def list_markers(self) -> set[str]:
         return await self._run_in_archive(lambda: {path.name for path in _list_paths(self._root / MARKER_PREFIX)})
@@ -288,6 +294,10 @@ class S3Archive(Archive):
     async def write_marker(self, name: str) -> None:
         with self._convert_errors():
             await self._store.put_async(f"{MARKER_PREFIX}/{name}", b"")
+
+    async def delete_marker(self, name: str) -> None:
+        with self._convert_errors():
+            await self._store.delete_async(f"{MARKER_PREFIX}/{name}")
 
     async def list_markers(self) -> set[str]:
         return {key.removeprefix(f"{MARKER_PREFIX}/") for key in await self._list_prefix(MARKER_PREFIX)}

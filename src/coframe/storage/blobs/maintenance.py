@@ -58,7 +58,6 @@ class PoolProgress:
     blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
     retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
     deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
-    may_evict_reports: bool = True  # Earlier releases count an evicted report as missing.
     # The longest that any node has published. The others may delete by it, so older submissions are not checked.
     presumed_retention_round_count: int = 0
     may_evict: bool = True  # A node without the archive cannot read an evicted blob.
@@ -111,7 +110,7 @@ class ArchiveIdentity(Protocol):
     async def describe_wrong_archive(self) -> str | None:
         """Return why a blob that this node's archive lacks may be in another, or None if it is gone."""
 
-    async def prepare_eviction(self) -> None:
+    async def prepare_eviction(self, ended_round_number: int) -> None:
         """Raise ``RefusalError`` unless this node may evict."""
 
 
@@ -400,7 +399,7 @@ class Maintenance:
         self._unreadable_blobs = unreadable_blobs
 
     def _schedule_report_eviction(self, progress: PoolProgress, max_bytes: int) -> None:
-        if self._archiver is None or not progress.may_evict_reports:
+        if self._archiver is None:
             return
         total_bytes = 0
         for round_number in sorted(self._report_bytes, reverse=True):
@@ -672,7 +671,7 @@ class Maintenance:
             if pieces and self._archive_identity is not None:
                 with suppress(RefusalError):  # A pool whose metadata is full still needs its disk space.
                     await self._archive_identity.publish_marker()
-                await self._archive_identity.prepare_eviction()
+                await self._archive_identity.prepare_eviction(progress.ended_round_number)
             for piece in pieces:
                 await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
                 if piece.blob.kind is not BlobKind.RECORD:

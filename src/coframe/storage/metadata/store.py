@@ -124,7 +124,7 @@ class MetadataStore(ABC):
             return True
         for key, value in self.fence.items():
             if (actual := await self.get(key)) != value:
-                raise UnavailableError(f"this process is being replaced: {key} is {actual!r}, expected {value!r}")
+                raise UnavailableError(f"this process may not write now: {key} is {actual!r}, expected {value!r}")
         return False
 
 
