@@ -72,6 +72,7 @@ class _RouteTable:
         self._routes: list[web.RouteDef] = []
         self.on_response_prepare: list = []
         self.add_routes = self._routes.extend
+        self.router = SimpleNamespace(add_get=lambda *route: self._routes.append(web.get(*route)))
 
     async def handle_request(self, request: Exchange) -> web.Response:
         for route in reversed(self._routes) if request.path == "/ready" else self._routes:

@@ -23,7 +23,7 @@ LOST_PAYLOAD_ABORT = Refusal(Reason.ROUND_ABORTED, "the nodes started from disks
 
 
 async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: BlobStore, node_index: int) -> None:
-    """Runs until it is cancelled. It reads payloads only while a resumed round stays closed."""
+    """Runs while the pool serves. It reads payloads only while a resumed round stays closed."""
 
     def is_resumed_and_closed() -> bool:
         mode, state = ledger.log.state.mode, view.state

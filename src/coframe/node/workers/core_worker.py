@@ -118,7 +118,6 @@ class CoreWorker:
             self._log_driver.run(),
             self._opener.run(),
             self._run_rounds(),
-            abort_round_without_payloads(self._ledger, self._view, self._runtime.blobs, settings.node_index),
             self._reducer.raise_input_error(),
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )
@@ -129,7 +128,12 @@ class CoreWorker:
         while True:
             await log.changes.wait_until(lambda: log.state.is_serving)
             is_recovering = log.changes.wait_until(lambda: not log.state.is_serving)
-            await run_until_first(self._follower.run(), self._controller.run(), self._restorer.run(), is_recovering)
+            check = abort_round_without_payloads(
+                self._ledger, self._view, self._runtime.blobs, self._runtime.settings.node_index
+            )
+            await run_until_first(
+                self._follower.run(), self._controller.run(), self._restorer.run(), check, is_recovering
+            )
 
     async def raise_after_rewrite(self) -> None:
         await raise_after_rewrite(self._ledger, self._view)
