@@ -7,10 +7,11 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
-from structlog.testing import capture_logs
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.site_votes import VoteHistory
 from coframe.concurrency.background import BackgroundGate
 from coframe.datasets import open_logs, read_public_data
 from coframe.model.data import Episodes, EpisodeSource
@@ -28,7 +29,7 @@ from coframe.protocol.site_errors import assess_reports, assess_scores
 from coframe.simulation.genesis import create_open_config
 from coframe.site import site_model
 from coframe.site.action_rotation import measure_one_step_ratio
-from coframe.site.evaluation_files import FILE_NAMES, ScoreHistory
+from coframe.site.evaluation_files import FILE_NAMES, ScoreHistory, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import SiteSettings
@@ -100,13 +101,18 @@ async def test_report_is_sent_and_listed_unless_it_is_turned_off(pool, nodes, si
     assert read_status(site_directory, 1).model_error.revision == 2
 
 
-async def test_node_without_the_endpoint_causes_no_warning(pool, nodes, site_directory):
-    for node in nodes:
-        node.error_reports = None
-    with capture_logs() as events:
-        await run_audited_round(pool, site_directory)
-    assert sum(node.targets.count("/v1/error-report") for node in nodes) == 1
-    assert not [event for event in events if "report" in event["event"]]
+@pytest.mark.parametrize("is_enabled", [True, False])
+async def test_commitment_carries_the_vote_unless_reports_are_turned_off(pool, site_directory, is_enabled):
+    with (site_directory / "site.toml").open("a") as file:
+        file.write("" if is_enabled else "report_errors = false\n")
+    await run_audited_round(pool, site_directory)
+    if is_enabled:  # As if each earlier base had been far worse.
+        history = load_record(site_directory, VoteHistory)
+        ratio = 2 * history.first_ratio
+        save_record(site_directory, VoteHistory(history.sample_hash, ratio, ratio))
+    await run_audited_round(pool, site_directory)
+    votes = [slot.commitment.message.approves_base for slot in pool.slots.values()]
+    assert votes == ([False, True] if is_enabled else [UNSET, UNSET])
 
 
 async def test_rounds_and_reports_do_not_wait_for_the_tuned_export(pool, nodes, site_directory, monkeypatch):

@@ -294,6 +294,7 @@ class SiteClient(PoolFollower):
                 hash_bytes(payload),
                 len(payload),
                 contribution.trace_root,
+                approves_base=contribution.approves_base,
             )
             signed = credentials.key.sign_message(commitment)
             warning, count = contribution.warning, contribution.transition_count

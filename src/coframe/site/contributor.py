@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Protocol
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
@@ -43,6 +44,7 @@ class Contribution:
     trace_root: str
     warning: Refusal | None = None  # The refusal that the gates predict.
     transition_count: int | None = None  # The distinct transitions that the examples were drawn from.
+    approves_base: bool | UnsetType = UNSET  # For ``Commitment``.
 
 
 class AuditResponder(Protocol):

@@ -7,6 +7,7 @@ from typing import Literal, TypeVar
 
 from msgspec import UNSET, UnsetType
 
+from coframe.aggregation.site_votes import VoteHistory
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
 from coframe.protocol.errors import IntegrityError
@@ -43,9 +44,10 @@ class LeftOutReport(Message, frozen=True):
 FILE_NAMES = {
     ScoreHistory: ".coframe-scores.json",
     StoredRotation: ".coframe-action-rotation.json",
+    VoteHistory: ".coframe-votes.json",
     LeftOutReport: ".coframe-left-out.json",
 }
-Record = TypeVar("Record", ScoreHistory, StoredRotation, LeftOutReport)
+Record = TypeVar("Record", ScoreHistory, StoredRotation, VoteHistory, LeftOutReport)
 
 
 def load_record(directory: Path, record_type: type[Record]) -> Record | None:
@@ -56,7 +58,7 @@ def load_record(directory: Path, record_type: type[Record]) -> Record | None:
     return None
 
 
-def save_record(directory: Path, record: ScoreHistory | StoredRotation | LeftOutReport) -> None:
+def save_record(directory: Path, record: ScoreHistory | StoredRotation | VoteHistory | LeftOutReport) -> None:
     write_record(directory / FILE_NAMES[type(record)], record)
 
 

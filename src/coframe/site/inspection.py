@@ -166,7 +166,8 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     if policy.report_errors:
         content = (
             f"Signed: the ratios of up to {MAX_SCORE_COUNT} revisions on held-out, training and public episodes. "
-            "Only administrators and auditors read it. `report_errors = false` under [disclosure] stops it."
+            "Each commitment also says whether the round's base has the lowest held-out ratio so far. "
+            "Only administrators and auditors read both. `report_errors = false` under [disclosure] stops them."
         )
         items.append(DisclosedItem("error report", MAX_REPORT_SIZE, content))
     counts = [

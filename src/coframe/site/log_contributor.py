@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import structlog
+from msgspec import UNSET, UnsetType
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.audit.memory_trace import MemoryTrace
@@ -158,11 +159,21 @@ class LogContributor(Contributor):
             self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
         with self._suspend_background():
             contribution = super().build_contribution(job)
+            contribution = replace(contribution, approves_base=self._cast_vote(job))
             warning = predict_refusal(job, contribution.payload)
         if warning is not None:
             advice = get_advice(warning.reason)
             logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
         return replace(contribution, warning=warning, transition_count=self.logs.sampled_transition_count)
+
+    def _cast_vote(self, job: TrainingJob) -> bool | UnsetType:
+        if not self._is_daemon:
+            return UNSET
+        try:
+            return self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights).cast_vote()
+        except (CoframeError, OSError) as error:
+            logger.warning("the site abstains from the vote on the base revision", cause=str(error))
+            return UNSET
 
     def sample_transitions(self, job: TrainingJob) -> Transitions:
         transitions = super().sample_transitions(job)

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.site_votes import VoteHistory, cast_vote
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.datasets import LogOptions, LogSource
 from coframe.model.data import Episodes, Transitions
@@ -143,6 +144,15 @@ class SiteModel:
             for examples in (self._sample_training(RATIO_SAMPLE_COUNT), self.assets.validation)
         )
         return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
+
+    def cast_vote(self) -> bool | msgspec.UnsetType:
+        """Return whether the site approves this revision as a round's base, or UNSET if it reports no errors."""
+        if not self.settings.disclosure.report_errors or not self.source.held_out_episode_count:
+            return msgspec.UNSET
+        held_out = map_episodes(self.held_out, self.load_action_map())
+        vote, history = cast_vote(load_record(self.directory, VoteHistory), self.config.model, self.weights, held_out)
+        save_record(self.directory, history)
+        return vote
 
     def fine_tune(self) -> TunedModel:
         """Train on the transitions that ``source`` has in memory. Nothing is stored."""
