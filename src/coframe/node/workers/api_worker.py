@@ -22,6 +22,7 @@ from coframe.node.control import ControlClient
 from coframe.node.dashboard.routes import Dashboard
 from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.runtime import open_runtime
+from coframe.node.state.cluster_version import wait_for_cluster_version
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
@@ -43,6 +44,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         settings, ledger, guard = runtime.settings, Ledger(runtime.metadata, runtime.keys), ConnectionGuard()
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
         await ledger.log.load()
+        await wait_for_cluster_version(runtime.metadata)
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, worker_index)
         router = Router(control, settings, admission.scheduler)

@@ -35,6 +35,7 @@ from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.rounds.sum_restorer import SumRestorer
 from coframe.node.runtime import NodeRuntime, open_runtime
+from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
@@ -103,6 +104,7 @@ class CoreWorker:
         ledger = Ledger(runtime.metadata, runtime.keys)
         while True:
             try:
+                await fetch_cluster_version(runtime.metadata)
                 await continue_earlier_recovery(runtime.metadata)
                 await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
                 return cls(runtime, control, ledger, await RoundView.load(ledger))
@@ -117,6 +119,7 @@ class CoreWorker:
             self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
             self._log_driver.run(),
             self._opener.run(),
+            maintain_cluster_version(self._runtime.metadata, settings.node_index, settings.node_count),
             self._run_rounds(),
             self._reducer.raise_input_error(),
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
