@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.errors import IntegrityError, Reason
@@ -65,7 +66,7 @@ def test_regressions_of_a_pending_revert_halve_the_rate(reports: dict[int, Round
 def test_cancellation_restores_the_best_revision_and_the_history(reports: dict[int, RoundReport]) -> None:
     record = reports[8].record
     assert (record.base_revision, record.best_revision, reports[3].best_revision) == (1, 1, 1)
-    assert record.history == reports[3].review.history
+    assert record.history == replace(reports[3].review.history, shares=UNSET)  # The shares start again.
 
 
 def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:

@@ -168,8 +168,8 @@ def _may_coalition_be_cause(report: RoundReport, sites: Sequence[str], contribut
 
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
-        f"these sites together shift the mean in a direction of their own: {', '.join(sites)}. Similar scenes or a "
-        "coalition can cause that. In a pool of at least eight sites, they lose weight in the next rounds"
+        f"these sites oppose the others, or push the update in a direction of their own: {', '.join(sites)}. "
+        "Unusual scenes or a coalition can cause that. From eight sites on, they lose weight in the next rounds"
     )
     return Cause("coalition", None, None, description)
 
