@@ -111,6 +111,7 @@ def replay_against_mock(
         (directory / "credentials.json").write_bytes(encode_message(credentials))
         # Without its head, the site cannot refuse the forgery merely as a fork.
         state = json.loads((directory / "state.json").read_bytes())
+        del state["record_checksum"], state["record_version"]
         (directory / "state.json").write_bytes(encode_message(state | {"head": None}))
         outcome = pool.run_command("replay", "-c", directory, check=False)
         server.shutdown()

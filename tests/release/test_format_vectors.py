@@ -47,6 +47,7 @@ from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read
 from coframe.site.work_directory import WORK_DIRECTORY_NAME
 from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.record_file import encode_record, is_record
 from coframe.testbed import history
 from coframe.testbed.summary import Summary, write_summary
 from coframe.testbed.workload import Action, RunSpec, Workload
@@ -156,8 +157,9 @@ def test_file(tmp_path: Path, name: str) -> None:
     file.write(tmp_path)
     assert path.read_bytes() == file.vector
     assert file.read(tmp_path) == file.expected
-    path.write_bytes(raise_version(file.vector))
-    with pytest.raises(CoframeError, match=f"{re.escape(str(tmp_path))}.*{UNKNOWN_VERSION}"):
+    path.write_bytes(encode_record({}, version=2) if is_record(file.vector) else raise_version(file.vector))
+    message = "record version 2, expected 1" if is_record(file.vector) else UNKNOWN_VERSION
+    with pytest.raises(CoframeError, match=f"{re.escape(str(tmp_path))}.*{message}"):
         file.read(tmp_path)
 
 

@@ -130,7 +130,7 @@ async def test_status_without_the_state_file_prints_only_json(pool, site_directo
     command = [sys.executable, "-m", "coframe", "site", "status", "-d", site_directory, "--json"]
     result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, check=True)
     assert json.loads(result.stdout)["name"] == credentials.name
-    assert "copy of a missing file" in result.stderr
+    assert "copy of a corrupt or missing file" in result.stderr
 
 
 async def test_damaged_pool_key_is_not_attributed_to_the_state(pool, site_directory, credentials):

@@ -125,7 +125,7 @@ def test_invalid_proxy_is_refused_without_showing_its_password(proxy, expected):
 @pytest.mark.parametrize("content", ['{"version": 2}', '{"head": '])
 def test_unreadable_state_is_never_replaced_by_an_empty_one(tmp_path, content):
     (tmp_path / "state.json").write_text(content)
-    with pytest.raises(IntegrityError, match=r"state\.json is unreadable"):
+    with pytest.raises(IntegrityError, match=r"state\.json is corrupt"):
         read_state(tmp_path)
 
 

@@ -1,7 +1,8 @@
-"""The checksums of the fields of `state.json` that the disclosure limits depend on."""
+"""The checksum of `state.json`, and those with which release 0.4.0 covered some of its fields."""
 
 import errno
 import json
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -23,7 +24,7 @@ CHANGES = {
 def change_fields(directory, change):
     path = directory / STATE_FILE_NAME
     change(fields := json.loads(path.read_bytes()))
-    path.write_text(json.dumps(fields))
+    path.write_text(json.dumps(fields, separators=(",", ":")))
 
 
 def get_copy_path(directory):
@@ -42,7 +43,7 @@ async def test_changed_field_is_restored_from_the_copy(pool, site_directory, fie
     get_copy_path(site_directory).unlink()
     assert read_state(site_directory) == state
     change_fields(site_directory, CHANGES[field])
-    with pytest.raises(IntegrityError, match=r"state\.json is damaged: .* checksum"):
+    with pytest.raises(IntegrityError, match=r"state\.json is corrupt: .* checksum"):
         read_state(site_directory)
 
 
@@ -57,7 +58,7 @@ async def test_state_with_a_read_error_is_restored_from_the_copy(pool, site_dire
     monkeypatch.setattr(Path, "read_bytes", read_bytes)
     assert read_state(site_directory) == state
     get_copy_path(site_directory).unlink()
-    with pytest.raises(OSError, match="Input/output error"):
+    with pytest.raises(IntegrityError, match="Input/output error"):
         read_state(site_directory)
 
 
@@ -69,13 +70,25 @@ def test_state_of_an_earlier_release_has_no_checksum(tmp_path):
     assert read_state(tmp_path) == SiteState(last_committed_round=7, commitment_times_ms=(1800000000000,))
 
 
-async def test_checksums_that_a_downgraded_site_carries_along_are_no_damage(pool, site_directory):
-    """Release 0.3.0 keeps unknown fields when it ends a round, and when it commits in the next one."""
-    await interrupt_audit(pool, site_directory)
-    get_copy_path(site_directory).unlink()
-    change_fields(site_directory, lambda fields: fields.update(pending=None))
-    assert read_state(site_directory).pending is None
-    change_fields(
-        site_directory, lambda fields: fields.update(record=None, last_committed_round=2, commitment_times_ms=[1, 2])
-    )
-    assert read_state(site_directory).commitment_times_ms == (1, 2)
+@pytest.mark.parametrize(
+    ("changes", "is_intact"),
+    [
+        ({}, True),
+        ({"commitment_times_ms": [1700000000000]}, False),
+        ({"node_commitment_time_ms": 1}, False),
+        ({"last_committed_round": 6}, False),
+        # Release 0.3.0 keeps unknown fields when it commits in a later round.
+        ({"last_committed_round": 8, "commitment_times_ms": [1, 2]}, True),
+    ],
+)
+def test_checksums_of_the_previous_release_are_verified(tmp_path, changes, is_intact):
+    checksums = {
+        "round_number": 7,
+        "times": "df79cbfc7dd26be7448a85b86ed48fcdc0a03eba803ee0853151024022b622a1",
+        "transition_count": "994a8206ccbc1934f10ca427015c6b9e514fa594413de7ed8fe76d5e8cfdb89f",
+    }
+    fields = {"commitment_times_ms": [1800000000000], "last_committed_round": 7, "version": 1} | changes
+    empty_fields = dict.fromkeys(("head", "pending", "record"))
+    (tmp_path / STATE_FILE_NAME).write_text(json.dumps(fields | empty_fields | {"checksums": checksums}))
+    with nullcontext() if is_intact else pytest.raises(IntegrityError, match="does not match its checksum"):
+        assert list(read_state(tmp_path).commitment_times_ms) == fields["commitment_times_ms"]

@@ -1,6 +1,7 @@
 """Record files and lock files."""
 
 import errno
+import json
 from functools import partial
 from pathlib import Path
 
@@ -33,8 +34,10 @@ def test_record_round_trips_in_a_private_file(tmp_path):
     assert path.stat().st_mode & 0o777 == 0o600
 
 
-def test_each_flipped_bit_and_truncation_is_detected_despite_a_lenient_legacy_decoder(tmp_path):
-    content = encode_record(LIMITS)
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_each_flipped_bit_and_truncation_is_detected_despite_a_lenient_legacy_decoder(tmp_path, is_inline):
+    content = encode_record(LIMITS, is_inline=is_inline)
+    assert decode_record(tmp_path, content, Limits) == LIMITS and ("seed" in json.loads(content)) == is_inline
     decode = partial(decode_record, tmp_path, payload_type=Limits, decode_legacy=lambda _: Limits())
     for bit_index in range(8 * len(content)):
         with pytest.raises(CorruptFileError):

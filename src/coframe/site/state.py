@@ -1,16 +1,12 @@
 """What a site keeps on disk between runs. ``docs/formats/site-state.md`` specifies the files."""
 
 import asyncio
-import errno
-import fcntl
-import os
 import shutil
 import threading
-import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 import msgspec
 import structlog
@@ -18,13 +14,14 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials
-from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, encode_message, hash_bytes, hash_message
+from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_log import Discontinuity, Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed, list_signers, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
+from coframe.site.legacy_state import decode_legacy_state
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
     REVISIONS_FILE_NAME,
@@ -38,9 +35,11 @@ from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     create_directory,
+    lock_file,
     read_message_file,
     write_file_atomically,
 )
+from coframe.storage.record_file import CorruptFileError, read_record, write_record
 
 STATE_FILE_NAME = "state.json"
 STATE_COPY_FILE_NAME = "state-copy.json"  # In the directory of the pending round.
@@ -51,8 +50,10 @@ DISCLOSURE_LIMIT_CODE = "disclosure_limit"
 LOCAL_ERROR_CODE = "local_error"
 UNCHECKED_CODE = "outcome_unavailable"
 LOCK_TIMEOUT_S = 0.2
-
-T = TypeVar("T")
+_REMEDY = (
+    "move it away once the pool's current round has ended and the site's last delta is 24 hours old, as that resets "
+    "max_submissions_per_day"
+)
 
 logger = structlog.get_logger()
 
@@ -65,18 +66,6 @@ class PendingSubmission(Message, frozen=True):
     receipt: Signed[Receipt] | None = None
     warning: Refusal | None = None  # What the gates predicted on public data.
     transition_count: Count | UnsetType = UNSET  # The distinct transitions that the examples were drawn from.
-
-
-class StateChecksums(Message, frozen=True):
-    """Cover the unsigned fields that the disclosure limits depend on.
-
-    Release 0.3.0 rewrites the state with these unchanged. It changes the covered fields only by removing ``pending``,
-    or together with ``last_committed_round``.
-    """
-
-    round_number: Count  # The value of ``last_committed_round`` when they were computed.
-    times: Digest
-    transition_count: Digest  # Applies only while there is a pending submission.
 
 
 class AppliedDiscontinuity(Message, frozen=True):
@@ -96,7 +85,6 @@ class SiteState(Message, frozen=True):
     unchecked: tuple[PendingSubmission, ...] | UnsetType = UNSET  # Of ended rounds whose outcome was unavailable.
     record_epoch: Epoch | UnsetType = UNSET  # The pool served ``record`` in this epoch or a later one.
     discontinuities: tuple[AppliedDiscontinuity, ...] | UnsetType = UNSET
-    checksums: StateChecksums | UnsetType = UNSET  # Set only in the file.
 
 
 class HistoryEntry(Message, frozen=True):
@@ -120,43 +108,29 @@ class History(Message, frozen=True):
 
 
 def read_state(directory: Path) -> SiteState:
-    """Raises ``IntegrityError`` with the file's path if it is damaged, unless the pending round has an intact copy."""
-    path = directory / STATE_FILE_NAME
-    if not path.exists() and (copy := _read_state_copy(directory)) is not None:
-        logger.warning("using the pending round's copy of a missing file", path=str(path))
-        return copy
+    """Raises ``IntegrityError`` with the file's path if it is corrupt, unless the pending round has an intact copy."""
+    path, copy_path = directory / STATE_FILE_NAME, _get_state_copy_path(directory)
     try:
-        state = _read_state_file(directory, path)
-    except (IntegrityError, OSError) as error:
-        is_damaged = isinstance(error, IntegrityError) or error.errno == errno.EIO
-        if not is_damaged or (copy := _read_state_copy(directory)) is None:
-            raise
-    else:
-        if state.pending is None or _is_signed_by_site(directory, state.pending):
-            return state
-        # The signature also fails after a key rotation, but then so does the copy's.
-        copy = _read_state_copy(directory)
-        if copy is None or copy.pending is None or not _is_signed_by_site(directory, copy.pending):
-            return state
-    logger.warning("using the pending round's copy of a damaged file", path=str(path))
-    return copy
+        content = read_record(path, msgspec.Raw, copy_path=copy_path, decode_legacy=decode_legacy_state, remedy=_REMEDY)
+        state = decode_tolerantly(bytes(content), SiteState)
+    except FileNotFoundError:
+        return SiteState()
+    except RefusalError as error:
+        raise CorruptFileError(path, error.message, _REMEDY) from error
+    _check_pool_key(directory, path, state.record)
+    messages: list[Signed[Any] | None] = [state.head, state.record]
+    for submission in filter(None, (state.pending, *(state.unchecked or ()))):
+        messages += [submission.record, submission.receipt]
+    if defect := _find_forgery(directory, messages):
+        raise CorruptFileError(path, defect, _REMEDY)
+    return state
 
 
-def _read_state_copy(directory: Path) -> SiteState | None:
+def _get_state_copy_path(directory: Path) -> Path:
     """Only the newest round's copy is valid: an older ``last_committed_round`` would permit a second commitment."""
     suffixes = (path.name.removeprefix("round-") for path in get_work_directory(directory).glob("round-*"))
     round_number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
-    path = get_work_directory(directory) / format_round_directory_name(round_number) / STATE_COPY_FILE_NAME
-    with suppress(IntegrityError, OSError):
-        if (state := _read_state_file(directory, path)).pending is not None:
-            return state
-    return None
-
-
-def _is_signed_by_site(directory: Path, pending: PendingSubmission) -> bool:
-    if not (directory / CREDENTIALS_FILE_NAME).exists():
-        return True
-    return _is_signed_by(pending.commitment, load_credentials(directory).key.public_key)
+    return get_work_directory(directory) / format_round_directory_name(round_number) / STATE_COPY_FILE_NAME
 
 
 def _is_signed_by(signed: Signed[Any], public_key: str) -> bool:
@@ -188,64 +162,27 @@ def _check_pool_key(directory: Path, path: Path, record: Signed[RoundRecord] | N
         )
 
 
-def _read_state_file(directory: Path, path: Path) -> SiteState:
-    state = _read_file(path, SiteState)
-    if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
-        raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
-    _check_pool_key(directory, path, state.record)
-    messages: list[Signed[Any] | None] = [state.head, state.record]
-    for submission in filter(None, (state.pending, *(state.unchecked or ()))):
-        messages += [submission.record, submission.receipt]
-    if defect := _find_missing_key(path, state) or _find_forgery(directory, messages) or _find_contradiction(state):
-        raise IntegrityError(f"{path} is damaged: {defect}; delete {path.name} once the pool's current round has ended")
-    if field_name := _find_checksum_mismatch(state):
-        raise IntegrityError(
-            f"{path} is damaged: {field_name} does not match its checksum; delete the file once the pool's current "
-            "round has ended and the site's last delta is 24 hours old, as that resets max_submissions_per_day"
-        )
-    return replace(state, checksums=UNSET)
-
-
-def _compute_checksums(state: SiteState) -> StateChecksums:
-    def hash_values(*values: object) -> str:
-        return hash_bytes(encode_message([None if value is UNSET else value for value in values]))
-
-    return StateChecksums(
-        state.last_committed_round,
-        hash_values(state.last_committed_round, state.commitment_times_ms, state.node_commitment_time_ms),
-        hash_values(None if state.pending is None else state.pending.transition_count),
-    )
-
-
-def _find_checksum_mismatch(state: SiteState) -> str | None:
-    if (stored := state.checksums) is UNSET or stored.round_number < state.last_committed_round:
-        return None  # A release up to 0.3.0 made the newest commitment.
-    computed = _compute_checksums(state)
-    if stored.times != computed.times:
-        return "a commitment's time or round"
-    if state.pending is not None and stored.transition_count != computed.transition_count:
-        return "the pending transition_count"
-    return None
-
-
 def read_history(directory: Path) -> History:
     """Raises ``IntegrityError`` with the file's path if it is damaged."""
     work_directory = get_work_directory(directory)
     is_unmigrated = not work_directory.exists() and is_message_file(directory / HISTORY_FILE_NAME, History)
     path = (directory if is_unmigrated else work_directory) / HISTORY_FILE_NAME
-    history = _read_file(path, History)
+    try:
+        history = read_message_file(path, History, decode_tolerantly)
+    except FileNotFoundError:
+        return History()
     receipts = [entry.receipt for entry in history.entries]
     if defect := _find_missing_key(path, history) or _find_forgery(directory, receipts):
         raise IntegrityError(f"{path} is damaged: {defect}; a running site replaces it when a round ends")
     return history
 
 
-def _find_missing_key(path: Path, message: SiteState | History) -> str | None:
+def _find_missing_key(path: Path, message: History) -> str | None:
     """Tolerant decoding takes a damaged key for a later release's, and gives the field its default."""
-    if type(message) in (SiteState, History):  # It has no unknown key.
+    if type(message) is History:  # It has no unknown key.
         return None
     stored_keys = msgspec.json.decode(path.read_bytes())
-    keys = msgspec.to_builtins(SiteState() if isinstance(message, SiteState) else History())
+    keys = msgspec.to_builtins(History())
     return next((f"it lacks the key {key!r}" for key in keys if key not in stored_keys), None)
 
 
@@ -266,22 +203,6 @@ def _find_forgery(directory: Path, messages: Iterable[Signed[Any] | None]) -> st
     return None
 
 
-def _find_contradiction(state: SiteState) -> str | None:
-    """Compare the fields that the pool does not sign with those that it does."""
-    if state.record is not None and state.last_committed_round > (number := state.record.message.round_number):
-        return f"last_committed_round is {state.last_committed_round}, expected at most {number}"
-    if (pending := state.pending) is None:
-        return None
-    commitment, record = pending.commitment.message, pending.record.message
-    if (commitment.round_number, commitment.round_record_hash) != (record.round_number, hash_message(record)):
-        return "the pending commitment does not name the pending record"
-    if state.last_committed_round != record.round_number:
-        return f"last_committed_round is {state.last_committed_round}, expected {record.round_number}"
-    if pending.receipt is not None and pending.receipt.message.commitment_hash != hash_message(commitment):
-        return "the pending receipt is not for the pending commitment"
-    return None
-
-
 def _create_work_directory(directory: Path, state: SiteState) -> None:
     builder = WorkDirectoryBuilder(directory)
     if state.head is not None and state.record is not None:  # Release 0.1.0 has run in ``directory``.
@@ -294,40 +215,14 @@ def _create_work_directory(directory: Path, state: SiteState) -> None:
     builder.commit()
 
 
-def _read_file(path: Path, message_type: type[T]) -> T:
-    try:
-        return read_message_file(path, message_type, decode_tolerantly)
-    except FileNotFoundError:
-        return message_type()
-
-
 class DirectoryLockedError(CoframeError):
     """Another process is using the site directory."""
 
 
-def _lock_directory(directory: Path, operation: int, timeout_s: float) -> int | None:
-    return _lock_descriptor(os.open(directory, os.O_RDONLY | os.O_DIRECTORY), operation, timeout_s)
-
-
-def _lock_descriptor(descriptor: int, operation: int, timeout_s: float) -> int | None:
-    """Return ``descriptor`` with the lock. Close it and return None if another process holds that for ``timeout_s``."""
-    deadline = time.monotonic() + timeout_s
-    while True:
-        try:
-            fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
-            return descriptor
-        except BlockingIOError:
-            if time.monotonic() >= deadline:
-                os.close(descriptor)
-                return None
-            time.sleep(0.01)
-
-
 def is_directory_locked(directory: Path) -> bool:
-    descriptor = _lock_directory(directory, fcntl.LOCK_SH, 0)
-    if descriptor is not None:
-        os.close(descriptor)
-    return descriptor is None
+    with suppress(TimeoutError), lock_file(directory, 0, is_shared=True):
+        return False
+    return True
 
 
 class SiteStore:
@@ -339,16 +234,17 @@ class SiteStore:
         self.work_directory = get_work_directory(directory)
         self._write_lock = threading.Lock()
         self._history_lock = threading.Lock()
-        self._lock_descriptor = _lock_directory(directory, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
-        if self._lock_descriptor is None:
-            raise DirectoryLockedError(f"another process is using the site directory {directory}")
-        self._file_lock_descriptor: int | None = None
+        self._locks, self._is_open = ExitStack(), True
         try:
             # Earlier releases lock only the directory, but over NFS only a regular file's lock reaches other machines.
-            descriptor = os.open(directory / SITE_LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
-            self._file_lock_descriptor = _lock_descriptor(descriptor, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
-            if self._file_lock_descriptor is None:
-                raise DirectoryLockedError(f"a process on another machine is using the site directory {directory}")
+            for path, holder in (
+                (directory, "another process"),
+                (directory / SITE_LOCK_FILE_NAME, "a process on another machine"),
+            ):
+                try:
+                    self._locks.enter_context(lock_file(path, LOCK_TIMEOUT_S))
+                except TimeoutError:
+                    raise DirectoryLockedError(f"{holder} is using the site directory {directory}") from None
             self.state = read_state(directory)
             if not self.work_directory.exists():
                 _create_work_directory(directory, self.state)
@@ -361,10 +257,8 @@ class SiteStore:
 
     def close(self) -> None:
         with self._write_lock:
-            for descriptor in (self._file_lock_descriptor, self._lock_descriptor):
-                if descriptor is not None:
-                    os.close(descriptor)
-            self._file_lock_descriptor = self._lock_descriptor = None
+            self._is_open = False
+            self._locks.close()
 
     async def update_state(self, **changes: Any) -> None:
         """Change fields of ``state`` at once, and return when the change is durable."""
@@ -374,15 +268,13 @@ class SiteStore:
     def _write_state(self) -> None:
         # Reading ``state`` under the lock keeps a delayed thread from overwriting a newer state.
         with self._write_lock:
-            if self._lock_descriptor is not None:
+            if self._is_open:
                 state = self.state
-                checksums = _compute_checksums(state) if state.last_committed_round else UNSET
-                content = encode_message(replace(state, checksums=checksums))
-                write_file_atomically(self.directory / STATE_FILE_NAME, content, PRIVATE_FILE_MODE)
+                write_record(self.directory / STATE_FILE_NAME, state, is_inline=True)
                 if state.pending is not None:
                     directory = self.get_round_directory(state.pending.record.message.round_number)
-                    with suppress(OSError):
-                        write_file_atomically(directory / STATE_COPY_FILE_NAME, content, PRIVATE_FILE_MODE)
+                    with suppress(OSError):  # On a full disk, the site does without the copy.
+                        write_record(directory / STATE_COPY_FILE_NAME, state, is_inline=True)
 
     def append_history(self, entry: HistoryEntry) -> None:
         """Add ``entry`` unless its round has a final one already, and drop the oldest entries."""

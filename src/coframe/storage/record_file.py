@@ -1,15 +1,15 @@
 """Record files: one JSON envelope with a payload, its version and a checksum. ``docs/formats/messages.md`` has it."""
 
 import errno
+import re
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 import structlog
 
-from coframe.protocol.encoding import DECODE_ERRORS, Message, decode_message, derive_bytes, encode_message
+from coframe.protocol.encoding import DECODE_ERRORS, decode_message, derive_bytes, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
@@ -19,6 +19,8 @@ Decoder = Callable[[bytes], T]
 
 # Corruption of one key leaves the other, so a corrupt envelope is not decoded as a legacy file.
 _ENVELOPE_KEYS = (b'"record_checksum"', b'"record_version"')
+_PREFIX = b'{"content":'
+_TRAILER = re.compile(rb',"record_checksum":"([0-9a-f]{64})","record_version":([0-9]{1,9})}\s*\Z')
 
 logger = structlog.get_logger()
 
@@ -35,12 +37,6 @@ class RecordVersionError(CoframeError):
     """A record is intact, but has another version than the reader's. It must not be replaced as corrupt."""
 
 
-class _Envelope(Message, frozen=True):
-    content: msgspec.Raw  # The payload.
-    record_checksum: str
-    record_version: int
-
-
 def create_plain_decoder(message_type: type[T]) -> Decoder[T]:
     """Return a ``decode_legacy`` for a file that held the payload alone."""
     return partial(decode_message, message_type=message_type)
@@ -50,10 +46,14 @@ def _compute_checksum(payload: bytes, version: int) -> str:
     return derive_bytes("record", str(version).encode(), payload).hex()
 
 
-def encode_record(payload: object, version: int = 1) -> bytes:
-    """Return the envelope of ``payload``, which is any value that msgspec encodes."""
+def encode_record(payload: object, version: int = 1, is_inline: bool = False) -> bytes:
+    """Return the envelope of ``payload``, which is any value that msgspec encodes.
+
+    With ``is_inline``, the fields of ``payload`` stay at the top level. The first must not be named ``content``.
+    """
     content = encode_message(payload)
-    return encode_message(_Envelope(msgspec.Raw(content), _compute_checksum(content, version), version))
+    trailer = f',"record_checksum":"{_compute_checksum(content, version)}","record_version":{version}}}'
+    return (content.removesuffix(b"}") if is_inline else _PREFIX + content) + trailer.encode()
 
 
 def is_record(data: bytes) -> bool:
@@ -68,14 +68,14 @@ def decode_record(
     try:
         if decode_legacy is not None and not is_record(data):
             return decode_legacy(data)
-        envelope = msgspec.json.decode(data, type=_Envelope)
-        content = bytes(envelope.content)
-        if envelope.record_checksum != _compute_checksum(content, envelope.record_version):
+        if (trailer := _TRAILER.search(data)) is None:
+            raise ValueError("it does not end with a checksum and a version")
+        body, stored_version = data[: trailer.start()], int(trailer[2])
+        content = body.removeprefix(_PREFIX) if body.startswith(_PREFIX) else body + b"}"
+        if trailer[1].decode() != _compute_checksum(content, stored_version):
             raise ValueError("its payload does not match its checksum")
-        if envelope.record_version != version:
-            raise RecordVersionError(
-                f"{path} has record version {envelope.record_version}, expected {version} {UPGRADE_ADVICE}"
-            )
+        if stored_version != version:
+            raise RecordVersionError(f"{path} has record version {stored_version}, expected {version} {UPGRADE_ADVICE}")
         return decode_message(content, payload_type)
     except RefusalError as error:
         raise CorruptFileError(path, error.message) from error
@@ -84,10 +84,16 @@ def decode_record(
 
 
 def write_record(
-    path: Path, payload: object, *, version: int = 1, copy_path: Path | None = None, mode: int = PRIVATE_FILE_MODE
+    path: Path,
+    payload: object,
+    *,
+    version: int = 1,
+    copy_path: Path | None = None,
+    mode: int = PRIVATE_FILE_MODE,
+    is_inline: bool = False,
 ) -> None:
     """Durably and atomically replace ``path``. ``copy_path`` is written first, so it is never the older one."""
-    content = encode_record(payload, version)
+    content = encode_record(payload, version, is_inline)
     for target_path in filter(None, (copy_path, path)):
         write_file_atomically(target_path, content, mode)
 
