@@ -67,10 +67,11 @@ def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
 
 
 def accept_quorum(pool: LocalPool, name: str, quorum: int) -> None:
-    """Follow the advice of a site that joined at a higher quorum. It takes effect at the site's next start."""
+    """Follow the advice of a site that joined at a higher quorum."""
     path = pool.directory / name / "site.toml"
     text = re.sub(r"(?m)^min_quorum = \d+", f"min_quorum = {quorum}", path.read_text())
     path.write_text(re.sub(r"(?m)^version = \d+", "version = 3", text))
+    pool.run_command("site", "apply", "-d", name)
 
 
 def check_rosters(pool: LocalPool) -> Iterator[str]:

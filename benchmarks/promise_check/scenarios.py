@@ -55,6 +55,7 @@ def start_sites(pool: LocalPool, *names: str, program: Program = NEW_PROGRAM) ->
         path, setting = pool.directory / name / "site.toml", "\nmin_transition_count = 0\n"
         if program == NEW_PROGRAM and setting not in (text := path.read_text()):  # Older releases refuse the key.
             path.write_text(text.replace("[disclosure]\n", f"[disclosure]{setting}"))
+            pool.run_command("site", "apply", "-d", name)
         pool.start_process(name, "site", "run", "-d", name, "--rounds", 1, program=program)
 
 
@@ -231,6 +232,7 @@ def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator
     for name in SITE_EPISODES:
         path = pool.directory / name / "site.toml"
         path.write_text(path.read_text().replace("# allow_open_deltas = false", "allow_open_deltas = true"))
+        pool.run_command("site", "apply", "-d", name)
     for access in ("open", "restricted"):  # Rounds 5 and 6 are open at these times, so only round 6 has open deltas.
         pool.run_command("pool", "configure", "--set", f"delta_access={access}")
         yield from run_round(pool)

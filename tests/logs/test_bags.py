@@ -43,7 +43,7 @@ def test_motion_has_the_same_named_actions_in_each_container_and_joint_order(tmp
 
 
 def test_motion_has_the_same_named_actions_in_tables_and_in_other_message_types(tmp_path):
-    episode = {"front": FRAMES, "action": MOTION[:, ::-1]}
+    episode = {"camera": FRAMES, "action": MOTION[:, ::-1]}
     writers.write_lerobot_episodes(tmp_path / "lerobot", [episode], {"action": JOINTS[::-1]}, fps=10)
     layout = {"dim": [{"label": ",".join(JOINTS[::-1]), "size": 3, "stride": 3}]}
     builders = {

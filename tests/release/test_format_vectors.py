@@ -166,9 +166,7 @@ def test_file(tmp_path: Path, name: str) -> None:
 def test_site_copies_of_the_pool_records(tmp_path: Path) -> None:
     with closing(SiteStore(tmp_path)) as store:
         store.append_revisions([KEY.sign_message(vectors.GENESIS)])
-        store.save_roster(vectors.ROSTER)
     assert (store.work_directory / "revisions.jsonl").read_bytes() == b"\n" + read_vector("version-1", "Revision")
-    assert (store.work_directory / "roster.json").read_bytes() == read_vector("version-1", "Roster")
 
 
 def test_invitation_file(tmp_path: Path) -> None:

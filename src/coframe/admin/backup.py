@@ -1,8 +1,6 @@
 """A backup: the pool's records and blobs, without any key. ``docs/formats/backup.md`` specifies it."""
 
 import asyncio
-import fcntl
-import os
 import random
 from collections.abc import Iterable
 from contextlib import suppress
@@ -41,6 +39,7 @@ from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     create_directory,
+    lock_file,
     read_message_file,
     write_file_atomically,
 )
@@ -350,16 +349,11 @@ def _hash_manifest_file(directory: Path) -> str | None:
 def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest) -> bool:
     """Write ``manifest``, unless another run has replaced the file that had ``expected_hash``."""
     content = encode_message(_ManifestFile(manifest, hash_message(manifest)))
-    # An exclusive lock on NFS needs a descriptor that is open for writing, which a directory cannot have.
-    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with lock_file(directory / LOCK_FILE_NAME):
         if _hash_manifest_file(directory) != expected_hash:
             return False
         write_file_atomically(directory / MANIFEST_NAME, content, PRIVATE_FILE_MODE)
         return True
-    finally:
-        os.close(descriptor)
 
 
 async def write_backup(

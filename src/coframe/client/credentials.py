@@ -1,7 +1,6 @@
 """A member's private key and the identity of its pool, stored in one owner-only file."""
 
 import dataclasses
-import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -20,6 +19,7 @@ from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
+    lock_file,
     read_message_file,
     write_file_atomically,
 )
@@ -73,8 +73,7 @@ def save_credentials(directory: Path, credentials: Credentials, file_name: str =
 @contextmanager
 def lock_credentials(directory: Path) -> Iterator[None]:
     """Keeps an update of the node URLs from writing back a key that a concurrent rotation has replaced."""
-    with (directory / LOCK_FILE_NAME).open("a") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+    with lock_file(directory / LOCK_FILE_NAME):
         yield
 
 

@@ -1,6 +1,5 @@
 """Create what a new pool starts from: pre-trained weights, public assets and calibrated gates."""
 
-import fcntl
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -50,7 +49,7 @@ from coframe.simulation.public_data import (
     split_public_data,
     thin_episodes,
 )
-from coframe.storage.files import write_file_atomically
+from coframe.storage.files import lock_file, write_file_atomically
 
 # Budgets count parameters times training steps.
 _PRETRAINING_BUDGET = 4 * 10**9
@@ -199,8 +198,7 @@ def _derive_cache_key(request: _Request) -> str:
 
 def _load_or_compute(path: Path, compute: Callable[[], Tensors]) -> Tensors:
     path.parent.mkdir(parents=True, exist_ok=True)
-    with path.with_suffix(".lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)  # Parallel callers wait for one computation.
+    with lock_file(path.with_suffix(".lock")):  # Parallel callers wait for one computation.
         if not path.exists():
             write_file_atomically(path, safetensors.numpy.save(compute()))
     return safetensors.numpy.load_file(path)

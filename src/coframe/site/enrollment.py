@@ -1,9 +1,8 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
 import asyncio
-import fcntl
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from coframe.client.credentials import (
@@ -20,7 +19,7 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.site.invitations import Invitation
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, lock_file
 
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
 KEY_CHANGE_LOCK_FILE_NAME = ".coframe-key-change.lock"
@@ -30,13 +29,12 @@ LOCK_POLL_INTERVAL_S = 0.05
 @asynccontextmanager
 async def _lock_key_change(directory: Path) -> AsyncIterator[None]:
     """Give one process at a time ``credentials.next.json``, which can be the only copy of the member's key."""
-    with (directory / KEY_CHANGE_LOCK_FILE_NAME).open("a") as file:
+    with ExitStack() as stack:
         while True:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            with suppress(TimeoutError):  # A blocking wait could not be cancelled.
+                stack.enter_context(lock_file(directory / KEY_CHANGE_LOCK_FILE_NAME, 0))
                 break
-            except BlockingIOError:
-                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+            await asyncio.sleep(LOCK_POLL_INTERVAL_S)
         yield
 
 

@@ -19,7 +19,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_log import Discontinuity, Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
-from coframe.protocol.signatures import Signed, list_signers, verify_message
+from coframe.protocol.signatures import Signed, list_signers
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.legacy_state import decode_legacy_state
 from coframe.site.work_directory import (
@@ -131,14 +131,6 @@ def _get_state_copy_path(directory: Path) -> Path:
     suffixes = (path.name.removeprefix("round-") for path in get_work_directory(directory).glob("round-*"))
     round_number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
     return get_work_directory(directory) / format_round_directory_name(round_number) / STATE_COPY_FILE_NAME
-
-
-def _is_signed_by(signed: Signed[Any], public_key: str) -> bool:
-    try:
-        verify_message(signed, public_key)
-    except RefusalError:
-        return False
-    return True
 
 
 def _has_intact_signature(signed: Signed[Any], pool_id: str) -> bool:

@@ -51,7 +51,10 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
     changes, resolved, source = list_changes(versions), versions.manifest, None
     for change in () if as_json else changes:
         click.echo(change)
-    needs_inputs = resets_inputs or not resolved.selection.action_keys or any(change.is_input for change in changes)
+    # An edit of the limits alone needs neither the logs nor the pool.
+    needs_inputs = (
+        resets_inputs or any(item.is_input for item in changes) or not (changes or resolved.selection.action_keys)
+    )
     if needs_inputs and versions.edited.data is not None:
         resolved, source = _resolve_inputs(directory, versions, resets_inputs)
     declaration = resolved.declaration if versions.edited_declaration is None else versions.edited_declaration
