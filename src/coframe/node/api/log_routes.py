@@ -13,6 +13,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import send_buffer
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
+from coframe.node.recovery.pool_log import LostEntryError
 from coframe.node.recovery.replies import WitnessReply
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -125,7 +126,11 @@ async def _encode_update(context: ApiContext, report: WitnessReport, state: LogS
     mode, tail, signer, pool_id = state.mode, state.tail, context.runtime.keys.signer, context.runtime.identity.pool_id
     entries: Sequence[LogEntry] = ()
     if state.is_serving and not _is_current(report, state):
-        entries = select_entries(await context.ledger.log.read_entries(tail), report)
+        try:
+            entries = select_entries(await context.ledger.log.read_entries(tail), report)
+        except LostEntryError:
+            await context.ledger.log.append_snapshot(state)  # The witness's next request gets it.
+            raise
     is_log_requested = _is_log_requested(report, state)
 
     async def encode_update() -> bytes:

@@ -7,6 +7,7 @@ import structlog
 
 from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.runtime import build_peer_network
 from coframe.node.settings import load_settings, read_node_set
 from coframe.node.state.damaged_records import DAMAGE_KEY, record_damage
@@ -78,6 +79,8 @@ async def _list_results(directory: NodeDirectory, intact: Records, round_number:
 
 async def _rebuild_value(directory: NodeDirectory, intact: Records, key: str, damaged: bytes) -> bytes | None:
     """Derive the value of ``key`` from the ``intact`` records, the reports and the node directory."""
+    if key.startswith((ENTRY_PREFIX, REPLY_PREFIX)):
+        return b""  # A snapshot replaces the entries, and the witness reports again.
     if key.startswith(REVISION_PREFIX):
         revision = await _read_revision(directory, intact, int(key.removeprefix(REVISION_PREFIX)))
         return None if revision is None else encode_message(revision)

@@ -80,7 +80,7 @@ def build_entry_records(entries: Sequence[LogEntry]) -> tuple[LogTail, dict[str,
     """Return the tail of a log that has a snapshot, and the records of its entries from the newest snapshot on."""
     kept = entries[max(offset for offset, entry in enumerate(entries) if entry.is_snapshot) :]
     records = {format_entry_key(entry.index, hash_message(entry)): encode_message(entry) for entry in kept}
-    return reduce(LogTail.extend, kept, LogTail()), records
+    return replace(reduce(LogTail.extend, kept, LogTail()), is_adopted=True), records
 
 
 async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegment) -> None:

@@ -39,6 +39,10 @@ class RecoveringError(UnavailableError):
         )
 
 
+class LostEntryError(UnavailableError):
+    """A single node found the entry damaged, and emptied its record. The logged records themselves remain."""
+
+
 class PoolLog:
     """``state`` is this process's copy. It may lag, so each write compares it. Without ``keys`` nothing is appended."""
 
@@ -235,6 +239,8 @@ class PoolLog:
         for index in range(tail.index, max(first_index, 1) - 1, -1):
             if (value := values.get(format_entry_key(index, entry_hash))) is None:
                 raise UnavailableError(f"a snapshot has replaced log entry {index}")
+            if not value:
+                raise LostEntryError(f"log entry {index} is damaged")
             entries.append(decode_message(value, LogEntry))
             entry_hash = entries[-1].previous_hash
         return entries[::-1]

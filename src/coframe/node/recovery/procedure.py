@@ -33,7 +33,7 @@ from coframe.node.recovery.mode import (
     RepliesCounted,
     Resuming,
 )
-from coframe.node.recovery.pool_log import FIRST_WITNESSES, PoolLog
+from coframe.node.recovery.pool_log import FIRST_WITNESSES, LostEntryError, PoolLog
 from coframe.node.recovery.replies import ReplyTable, WitnessReply
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
@@ -85,7 +85,7 @@ class _FencedWriter:
 
 @dataclass(frozen=True)
 class _ReplayedLog:
-    records: dict[str, bytes]
+    records: dict[str, bytes]  # Empty if the stored ones take their role: the pool has no log, or a damaged one.
     round_states: list[RoundState]
     final_revisions: set[int]  # Those that a final entry publishes.
 
@@ -138,7 +138,13 @@ class Recovery:
 
     async def _replay_log(self, state: LogState) -> _ReplayedLog:
         replayed = _ReplayedLog({}, [], set())
-        for entry in await self._log.read_entries(state.tail):
+        try:
+            entries = await self._log.read_entries(state.tail)
+        except LostEntryError:
+            if state.tail.is_adopted:
+                raise
+            return _ReplayedLog({}, [await self._ledger.get_state()], set())
+        for entry in entries:
             content = decrypt_content(self._runtime.keys.get_data_key(entry.key_version), entry.ciphertext)
             replayed.records.update((key, value.encode()) for key, value in content.records.items())
             if ledger.STATE_KEY in content.records:
@@ -215,7 +221,7 @@ class Recovery:
             puts |= {ledger.STATE_KEY: encode_message(round_state)} | await self._build_expiry_record(changes)
         if round_state.phase == "ended" or round_state.record != stored.record:
             delete_prefixes += [ledger.SLOT_PREFIX, ledger.ROUND_TIME_PREFIX] + [ledger.ATTEMPT_PREFIX] * bool(changes)
-        if not replayed.records:  # Without a log, a revocation or a revert after the backup may be missing.
+        if state.tail.epoch is None:  # Without a log, a revocation or a revert after the backup may be missing.
             settings = replace(settings, last_round=round_state.round_number)
         if settings != previous_settings:
             puts[ledger.SETTINGS_KEY] = encode_message(advance_settings(previous_settings, settings))
@@ -226,11 +232,11 @@ class Recovery:
             discontinuities = (*state.tail.discontinuities, mode.discontinuity)
             updated = replace(updated, tail=replace(state.tail, discontinuities=discontinuities))
             puts[WITNESSES_KEY] = encode_message((WitnessChange(entry_index, WitnessSet()),))
-        if not replayed.records:
+        if state.tail.epoch is None:
             puts[WITNESSES_KEY] = encode_message(FIRST_WITNESSES)
         # A round opens only on a final head, and a release without a log published each revision as final.
         is_final = head.number <= final_revision or head.number in replayed.final_revisions
-        is_final |= round_state.round_number > head.round_number or not replayed.records
+        is_final |= round_state.round_number > head.round_number or state.tail.epoch is None
         is_rewrite = changes is not None and (
             changes.kept_round_count < stored.ended_round_number or round_state.position <= stored.position
         )

@@ -70,7 +70,7 @@ class ReplyTable:
     async def run(self, notify: Callable[[], None]) -> None:
         async for _, records in self._metadata.watch(REPLY_PREFIX):
             for key, value in records.items():
-                if value is not None:
+                if value:  # The repair of a damaged reply empties it.
                     self._merge_reply(key.removeprefix(REPLY_PREFIX), decode_message(value, WitnessReply))
             notify()
 
@@ -86,5 +86,7 @@ class ReplyTable:
 
 async def read_replies(metadata: MetadataStore, epoch: Epoch) -> dict[str, WitnessReply]:
     values = await metadata.get_prefix(REPLY_PREFIX)
-    replies = ((key.removeprefix(REPLY_PREFIX), decode_message(value, WitnessReply)) for key, value in values.items())
+    replies = (
+        (key.removeprefix(REPLY_PREFIX), decode_message(value, WitnessReply)) for key, value in values.items() if value
+    )
     return {name: reply for name, reply in replies if reply.nonce == epoch.nonce}

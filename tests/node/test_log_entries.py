@@ -1,0 +1,215 @@
+"""The nodes' side of the pool log, on one SQLite database."""
+
+import asyncio
+import random
+from contextlib import AsyncExitStack
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.api.log_routes import select_entries
+from coframe.node.recovery.entry_content import decrypt_content
+from coframe.node.recovery.finality import needs_snapshot
+from coframe.node.recovery.inputs import adopt_segment
+from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
+from coframe.node.recovery.mode import RepliesCounted
+from coframe.node.recovery.pool_log import RecoveringError
+from coframe.node.recovery.procedure import Recovery
+from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
+from coframe.node.recovery.restore import continue_earlier_recovery
+from coframe.node.recovery.start import begin_recovery
+from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
+from coframe.node.state.membership import Membership
+from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.members import Member, Standing
+from coframe.protocol.pool_log import LogHead, LogSegment, WitnessReport, check_segment
+from coframe.protocol.rounds import RoundResult
+from coframe.protocol.witnesses import WitnessSet
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.node.pool_keys import NODE_KEYS
+from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
+
+SITE = Member("north-dock", public_key="3" * 64)
+POOL_ID = NODE_KEYS.trust_root.pool_id
+
+
+@pytest.fixture
+async def create_store(tmp_path):
+    async def create_store(name, records=None):
+        create_database(tmp_path / name)
+        stack.push_async_callback((store := SqliteStore(tmp_path / name)).close)
+        if records is not None:
+            await store.transact({}, records)
+        return store
+
+    async with AsyncExitStack() as stack:
+        yield create_store
+
+
+@pytest.fixture
+async def store(create_store):
+    await Ledger(store := await create_store("current"), NODE_KEYS).initialize(GENESIS, ADMINISTRATOR, None)
+    return store
+
+
+@pytest.fixture
+def ledger(store):
+    return Ledger(store, NODE_KEYS)
+
+
+async def read_segment(ledger) -> LogSegment:
+    tail = (await ledger.log.refresh()).tail
+    head = NODE_KEYS.signer.sign_message(LogHead(POOL_ID, tail.epoch, tail.index, tail.entry_hash, 0))
+    check_segment(segment := LogSegment(head, tuple(await ledger.log.read_entries(tail))), POOL_ID)
+    return segment
+
+
+async def replay_log(ledger) -> dict[str, bytes]:
+    contents = [decrypt_content(NODE_KEYS.data_key, entry.ciphertext) for entry in (await read_segment(ledger)).entries]
+    return {key: value.encode() for content in contents for key, value in content.records.items()}
+
+
+async def run_round(ledger, carryover=None, quorum=1):
+    previous, version = await ledger.get_state(), await ledger.get_membership_version()
+    record = replace(RECORD_2, round_number=previous.round_number + 1, quorum=quorum)
+    opened = RoundState("open", previous.head, record, result=previous.result)
+    assert await ledger.open_round(previous, opened, await ledger.get_settings(), version)
+    result = RoundResult(record.round_number, GENESIS.config, 0, hash_message(GENESIS), None)
+    assert await ledger.end_round(opened, result, None, carryover or RoundCarryover())
+
+
+async def resume_pool(store):
+    """Make the steps of a recovery whose promises have arrived."""
+    ledger = Ledger(store, NODE_KEYS)
+    runtime = SimpleNamespace(metadata=store, keys=NODE_KEYS, blobs=None)
+    recovery = Recovery(runtime, ledger, None, ReplyTable(store))
+    await recovery.install_log(await ledger.log.refresh())
+    state = await ledger.log.swap_state(ledger.log.state, ledger.log.state.apply_event(RepliesCounted(0, True, True)))
+    await recovery.start_epoch(state, state.mode)
+    assert ledger.log.state.is_serving
+    return ledger
+
+
+async def test_replay_of_concurrent_writers_gives_the_stored_records(store, ledger):
+    async def enroll_site(index):
+        await Membership(Ledger(store, NODE_KEYS)).put_members([Member(f"site-{index}", public_key=f"{index:064x}")])
+
+    await asyncio.gather(*map(enroll_site, range(12)))
+    await ledger.put_settings(replace(await ledger.get_settings(), revert_to=0), None)
+    await run_round(ledger)
+    assert len((await read_segment(ledger)).entries) == 1 + 12 + 1 + 2
+    assert await replay_log(ledger) == await ledger.log.read_logged_records()
+
+
+async def test_failed_write_appends_nothing(store, ledger):
+    records = await store.get_prefix("")
+    assert not await ledger.swap_members([(SITE, replace(SITE, is_revoked=True))])
+    assert await store.get_prefix("") == records
+
+
+async def test_entries_show_neither_a_member_nor_the_kind_of_its_change(ledger):
+    generator, membership = random.Random(1), Membership(ledger)
+    long_name = "".join(chr(generator.randrange(0x20000, 0x2A000)) for _ in range(128))
+    for member in (SITE, Member(long_name, public_key="5" * 64, invitation_hash=generator.randbytes(32).hex())):
+        await membership.put_members([member])
+        await membership.rotate_key(member, generator.randbytes(32).hex())
+        await membership.revoke_members([member.name])
+        await membership.reinstate_members([member.name])
+    entries = (await read_segment(ledger)).entries[1:]
+    assert len(entries) == 8 and len({len(entry.ciphertext) for entry in entries}) == 1
+    assert not any(SITE.name.encode() in entry.ciphertext + encode_message(entry) for entry in entries)
+
+
+@pytest.mark.parametrize(("site_count", "offender_count"), [(6, 6), (400, 200)])
+async def test_size_of_an_outcome_does_not_show_the_offenders(ledger, site_count, offender_count):
+    generator = random.Random(1)
+    names = [f"site-{generator.randbytes(4).hex()}" for _ in range(offender_count)]
+    standings = {name: Standing(1, 0, (number := generator.randrange(9000)), number + 4) for name in names}
+    history = GateHistory({name: generator.randrange(1, 1 << 16) for name in names})
+    for carryover in (RoundCarryover(), RoundCarryover(2, standings, history)):
+        await run_round(ledger, carryover, quorum=site_count // 2)
+    _, _, first_outcome, _, second_outcome = (await read_segment(ledger)).entries
+    assert len(first_outcome.ciphertext) == len(second_outcome.ciphertext)
+
+
+async def test_snapshot_replaces_the_entries_and_links_to_them(store, ledger):
+    await Membership(ledger).put_members([SITE])
+    first = await read_segment(ledger)
+    while not needs_snapshot(ledger.log.state):
+        await run_round(ledger)
+    last, outdated = await read_segment(ledger), ledger.log.state
+    await ledger.log.append_snapshot(ledger.log.state)
+    await run_round(ledger)
+    await ledger.log.append_snapshot(outdated)
+    entries = (await read_segment(ledger)).entries
+    assert [entry.is_snapshot for entry in entries] == [True, False, False]
+    assert len(await store.list_keys(ENTRY_PREFIX)) == 3 and entries[0].previous_hash == last.head.message.entry_hash
+    assert await replay_log(ledger) == await ledger.log.read_logged_records()
+    assert select_entries(entries, WitnessReport(None, first.head)) == entries
+
+
+async def test_recovering_pool_appends_nothing(store, ledger):
+    await Membership(ledger).put_members([SITE])  # The ledger's copy of the mode is now ``Serving``.
+    await begin_recovery(store)
+    with pytest.raises(RecoveringError):
+        await Membership(ledger).revoke_members([SITE.name])
+    assert await ledger.log.transact({}, {"keys/trust": b"1"}, event="keys_changed", is_allowed_in_recovery=True)
+    assert (await ledger.get_member(SITE.name), ledger.log.state.tail.index) == (SITE, 2)
+
+
+async def test_adopted_log_replaces_an_abandoned_suffix(create_store, store, ledger):
+    await Membership(ledger).put_members([SITE])
+    other_store = await create_store("other", await store.get_prefix(""))
+    await Membership(ledger).put_members([Member(f"abandoned-{index}") for index in range(2)])
+    await Membership(ledger).put_members([Member("abandoned", public_key="4" * 64)])
+    await begin_recovery(other_store)
+    other = await resume_pool(other_store)
+    await Membership(other).revoke_members([SITE.name])
+    abandoned = await read_segment(ledger)
+    await adopt_segment(store, ledger.log, await read_segment(other))
+    await adopt_segment(store, ledger.log, abandoned)
+    resumed = await resume_pool(store)
+    assert await resumed.list_members() == [ADMINISTRATOR, replace(SITE, is_revoked=True)]
+    assert resumed.log.state.rewrite_count == 1 and resumed.log.state.mode.epoch > other.log.state.mode.epoch
+    assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+async def test_restart_with_a_lost_entry_keeps_the_records_and_writes_a_snapshot(store, ledger):
+    await Membership(ledger).put_members([SITE])
+    await store.transact({}, {(await store.list_keys(ENTRY_PREFIX))[-1]: b""})  # As the repair of a damaged one does.
+    await begin_recovery(store)
+    resumed = await resume_pool(store)
+    assert await resumed.list_members() == [ADMINISTRATOR, SITE] and (await resumed.get_settings()).last_round is None
+    assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+async def test_pool_of_an_earlier_release_gets_a_log_or_continues_its_recovery(
+    create_store, store, ledger, is_read_only
+):
+    await Membership(ledger).put_members([SITE])
+    records = {key: value for key, value in (await store.get_prefix("")).items() if not key.startswith(("log/", "wit"))}
+    earlier = await create_store("earlier", records | ({"read_only": b"restored"} if is_read_only else {}))
+    for _ in range(2):  # Each start repeats it.
+        await continue_earlier_recovery(earlier)
+        await (migrated := Ledger(earlier, NODE_KEYS)).initialize(GENESIS, ADMINISTRATOR, None)
+    state = migrated.log.state
+    [change] = await migrated.log.read_witnesses(state)
+    expected = (False, 0, WitnessSet((SITE.name,), 1, 1)) if is_read_only else (True, 1, WitnessSet())
+    assert (state.is_serving, state.tail.index, change.witnesses) == expected
+
+
+async def test_concurrent_acknowledgments_share_transactions_and_final_ones_need_none(store, monkeypatch):
+    batch_sizes, transact, recorder = [], store.transact, ReplyRecorder(store)
+
+    async def record_batch(expected, puts):
+        batch_sizes.append(len(puts))
+        return await transact(expected, puts)
+
+    monkeypatch.setattr(store, "transact", record_batch)
+    for index, final_index in ((7, 6), (8, 8)):
+        reply = WitnessReply("a" * 64, index, polled_at_ms=1)
+        await asyncio.gather(*(recorder.record_reply(f"site-{site}", reply, final_index) for site in range(1500)))
+    assert batch_sizes == [1000, 500] and len(await store.list_keys(REPLY_PREFIX)) == 1500
