@@ -82,6 +82,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No round has opened for far longer than the schedule allows. Run `coframe pool status`.
+      - alert: CoframeWaitingForSites
+        expr: max(coframe_recovering) == 1 or max(coframe_awaited_sites) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The pool waits for its sites to confirm its log. `coframe pool status` names them.
       # Without the pool's metrics, no other rule of this group can fire.
       - alert: CoframePoolStateUnknown
         expr: absent(coframe_paused) and on () max(coframe_node_available) == 1
