@@ -20,7 +20,6 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
-    Discontinuity,
     Epoch,
     EpochClaim,
     LogEntry,
@@ -31,7 +30,6 @@ from coframe.protocol.pool_log import (
     get_acknowledged_index,
     has_promised,
 )
-from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
 
 MAX_REPORT_SIZE = 256 << 10
@@ -178,11 +176,4 @@ async def follow_log(context: ApiContext) -> None:
     await run_until_first(context.ledger.log.run(), forward_lost_contact())
 
 
-async def list_discontinuities(call: Call, _: Member) -> tuple[Signed[Discontinuity], ...]:
-    return (await call.context.ledger.log.refresh()).tail.discontinuities
-
-
-ROUTES = [
-    Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, admits_revoked=True),
-    Route("GET", "/v1/discontinuities", ANY_ROLE, list_discontinuities),
-]
+ROUTES = [Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, admits_revoked=True)]
