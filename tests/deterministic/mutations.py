@@ -115,7 +115,7 @@ PLANTED_DEFECTS = {
     "lower_quorum": Mutation("promise 5", 704, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
     "disjoint_quorums": Mutation(
         "fork",
-        FIRST_RECOVERY_SEED,
+        FIRST_RECOVERY_SEED + 3,
         [
             Edit(
                 witnesses,

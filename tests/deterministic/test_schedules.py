@@ -9,13 +9,15 @@ from pathlib import Path
 import pytest
 
 from tests.deterministic.mutations import MUTATIONS, REVERTED_FIXES
-from tests.deterministic.scenario import PROFILES, draw_scenario, list_variants
+from tests.deterministic.recovery.scenario import Absence, Command, DiskLoss, draw_recovery_scenario
+from tests.deterministic.scenario import FIRST_RECOVERY_SEED, PROFILES, draw_scenario, list_variants
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.search import find_violation, search_seeds
 
 SCHEDULE_COUNT = 1000
 PART_COUNT = 4  # So that each part ends within the suite's timeout on two cores.
 MAX_SEARCH_LENGTH = 600
+RECOVERY_SEEDS = range(FIRST_RECOVERY_SEED, FIRST_RECOVERY_SEED + 200)
 
 
 @pytest.mark.parametrize("part_index", range(PART_COUNT))
@@ -25,18 +27,35 @@ def test_schedules_keep_every_promise(part_index):
     assert [f"seed {seed}: {violation}" for seed, violation in violations] == []
 
 
+def test_recoveries_neither_fork_nor_lose_a_final_write():
+    assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(RECOVERY_SEEDS)] == []
+
+
+def test_the_recoveries_cover_every_loss_on_every_subset_of_three_nodes():
+    outages = [
+        outage
+        for item in map(draw_recovery_scenario, RECOVERY_SEEDS)
+        if item.node_count == 3
+        for outage in item.outages
+    ]
+    assert {outage.loss for outage in outages} == set(DiskLoss)
+    assert len({outage.node_indices for outage in outages if outage.loss is DiskLoss.ROLLBACK}) == 2**3 - 1
+    assert {absence for outage in outages for absence in outage.absences} == set(Absence)
+    assert {command for outage in outages for command in outage.commands} == set(Command)
+
+
 def test_the_schedules_cover_every_fault_and_both_node_counts():
     scenarios = list(map(draw_scenario, range(SCHEDULE_COUNT)))
     covered = {(scenario.node_count, fault.name) for scenario in scenarios for fault in scenario.faults}
     assert covered == {(node_count, name) for node_count in (3, 5) for name in PROFILES["mixed"].faults}
 
 
-@pytest.mark.parametrize("seed", [7, 15])
+@pytest.mark.parametrize("seed", [7, 15, FIRST_RECOVERY_SEED + 3])
 def test_a_seed_repeats_its_run_in_any_process(seed):
     run_schedule(seed + 1)  # It must leave no state behind.
     run = run_schedule(seed)
     expected = [str(run.scenario), *map(str, run.trace), f"{run.callback_count} callbacks", "no violation"]
-    assert any(event.name == "fault_started" for event in run.trace)
+    assert any(event.name in ("fault_started", "outage_started") for event in run.trace)
     command = [sys.executable, "-m", "tests.deterministic", "trace", str(seed)]
     environment = os.environ | {"PYTHONHASHSEED": str(seed)}
     output = subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment, text=True)
