@@ -158,7 +158,7 @@ def measure_upgrade(logs: Path, is_large: bool) -> None:
 
 
 def measure_changes(logs: Path, is_large: bool) -> None:
-    """A change of the nodes, and a restore whose checkpoint has members that the backup lacks."""
+    """A change of the nodes, and a restore whose log has members that the backup lacks."""
     member_count, round_count = (5000, 50) if is_large else (5, 2)
     label = f"{member_count} members, {round_count} rounds"
     Path("roster.csv").write_text("name\n" + "".join(f"site-{index}\n" for index in range(member_count)))

@@ -153,7 +153,7 @@ def run_momentum_scenario(directory: Path) -> None:
 
 @app.command("rosters")
 def run_rosters_scenario(directory: Path) -> None:
-    """Check the default quorum, who reads a checkpoint, and that a restore keeps revocations and suspensions."""
+    """Check the default quorum, who reads the pool log, and that a restore keeps revocations and suspensions."""
     with LocalPool(directory) as pool:
         report_violations(check_rosters(pool))
 

@@ -14,22 +14,19 @@ BLOB_KINDS = ("submission", "revision", "record")
 SITE_TARGETS = (
     *(
         f"/v1/{name}"
-        for name in ("head", "round?version=3", "member", "readers", "cosignatures", "capacity", "restore")
+        for name in ("head", "round?version=3", "member", "readers", "cosignatures", "capacity", "discontinuities")
     ),
-    *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000", "/v1/checkpoint"),
+    *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000"),
 )
 ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry")
 PRIVILEGED_ROUTES = {
     "GET": (
-        *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "restore", "backup-state")),
-        *("/v1/status", "/v1/status/members", "/v1/status/error-reports"),
+        *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "discontinuity", "backup-state")),
+        *("/v1/status", "/v1/status/members", "/v1/status/recovery", "/v1/status/error-reports"),
         *("/dashboard", "/dashboard/sites", "/dashboard/rounds/1", "/metrics"),
     ),
     "PUT": (*(f"/v1/admin/{name}" for name in ("members", "settings", "config", "assets", "nodes")), "/v1/cosignature"),
-    "POST": tuple(
-        f"/v1/admin/{name}"
-        for name in ("revocations", "reinstatements", "rounds/1/abort", "restore/roster", "restore/finish")
-    ),
+    "POST": tuple(f"/v1/admin/{name}" for name in ("revocations", "reinstatements", "rounds/1/abort", "discontinuity")),
 }
 
 

@@ -135,11 +135,11 @@ def read_data_keys(node_directory: Path) -> list[str]:
     return data_keys
 
 
-def decrypt_checkpoint(encrypted: Json, seed: str) -> bytes | None:
-    """Return the padded encoding, or None if ``seed`` is not its data key."""
-    key = bytes.fromhex(derive_from_digests("checkpoint key", seed, encrypted["tag"]))
+def decrypt_log_entry(entry: Json, data_key: str) -> bytes | None:
+    """Return the compressed and padded private part, or None if ``data_key`` is not the entry's."""
+    key, ciphertext = derive_from_digests("record encryption", data_key), base64.b64decode(entry["ciphertext"])
     try:
-        return ChaCha20Poly1305(key).decrypt(bytes(12), base64.b64decode(encrypted["ciphertext"]), None)
+        return ChaCha20Poly1305(bytes.fromhex(key)).decrypt(ciphertext[:12], ciphertext[12:], b"log entry")
     except InvalidTag:
         return None
 

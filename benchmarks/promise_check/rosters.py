@@ -1,22 +1,23 @@
-"""The default quorum, checkpoints, and the revocations and suspensions that a restore must recover from them."""
+"""The default quorum, the pool log, and the revocations and suspensions that a restore must recover from it."""
 
 import base64
 import json
 import re
 import sys
+import zlib
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 from .access import format_blob_target
 from .checks import FIRST_SUSPENSION_ROUND_COUNT
 from .client import MemberClient
-from .formats import Json, decrypt_checkpoint, read_data_keys
+from .formats import Json, decrypt_log_entry, hash_message, read_data_keys
 from .processes import LocalPool, print_step, wait_until
 from .scenarios import check_command, check_key
 from .stepped_pool import SITE_NAMES, SteppedPool
 
-CHECKPOINT_FILE_NAME = ".coframe-checkpoint.json"
-CHECKPOINT_TIMEOUT_S = 20  # Sites update it every 15 s.
+ADMINISTRATOR_LOG_FILE_NAME, SITE_LOG_FILE_NAME = ".coframe-log.json", ".coframe-site-log.json"
 *HONEST_SITES, REVOKED_SITE, FORGING_SITE = SITE_NAMES
 FORGE_ANSWERS = """
 from coframe.cli.main import main
@@ -35,35 +36,37 @@ def check_roster(stepped: SteppedPool, expected_names: list[str], expected_quoru
         yield f"round {record['round_number']}: the roster and the quorum are {actual}, expected {expected}"
 
 
-def read_checkpoint(pool: LocalPool, name: str) -> Json:
-    encrypted: Json = json.loads((pool.directory / name / CHECKPOINT_FILE_NAME).read_bytes())
-    return encrypted
+def read_log(path: Path) -> Json:
+    log: Json = json.loads(path.read_bytes())["payload"]
+    return log
 
 
-def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
-    """Only the pool's key decrypts the checkpoint of site ``name``, and none of the site's files names another site."""
-    site, encrypted = MemberClient(pool.directory / name), read_checkpoint(pool, name)
-    data_keys = read_data_keys(pool.pool_directory / "node-0")
-    plaintexts = (decrypt_checkpoint(encrypted, key) for key in data_keys)
-    if (plaintext := next(filter(None, plaintexts), None)) is None:
-        yield f"the pool's key does not decrypt the checkpoint of {name}"
-        return
-    members, revisions = (json.loads(plaintext)[key] for key in ("members", "revisions"))
-    private_size = len(plaintext) - len(',"revisions":' + json.dumps(revisions, separators=(",", ":")))
-    if private_size % (512 * (len(members) + 16)):
-        yield f"a checkpoint of {len(members)} members has {private_size} bytes without its revisions"
-    if any(decrypt_checkpoint(encrypted, seed) for seed in (site.key_seed, site.pool, encrypted["tag"], "0" * 64)):
-        yield f"{name} can decrypt its checkpoint"
-    contents = [base64.b64decode(encrypted["ciphertext"])]
+def check_log(pool: LocalPool, name: str) -> Iterator[str]:
+    """The log of site ``name`` is a hash chain that only the nodes decrypt, and no file of it names another site."""
+    site, log = MemberClient(pool.directory / name), read_log(pool.directory / name / SITE_LOG_FILE_NAME)
+    entries, data_keys = log["entries"], read_data_keys(pool.pool_directory / "node-0")
+    named_hashes = [*(entry["previous_hash"] for entry in entries[1:]), log["head"]["message"]["entry_hash"]]
+    if [hash_message("LogEntry", entry) for entry in entries] != named_hashes or not entries[0]["is_snapshot"]:
+        yield f"the log of {name} is no hash chain from a snapshot to its head"
+    member_entry_sizes = set()
+    for entry in entries:
+        if any(decrypt_log_entry(entry, key) for key in (site.key_seed, site.pool, "0" * 64)):
+            yield f"{name} can decrypt log entry {entry['index']}"
+        if (plaintext := next(filter(None, (decrypt_log_entry(entry, key) for key in data_keys)), None)) is None:
+            yield f"no data key decrypts log entry {entry['index']} of {name}"
+        elif json.loads(zlib.decompressobj().decompress(plaintext))["event"] == "members_changed":
+            member_entry_sizes.add(len(plaintext))
+    if len(member_entry_sizes) != 1:
+        yield f"enrollments, joins and a revocation have entries of {member_entry_sizes} bytes, expected one size"
+    contents = [base64.b64decode(entry["ciphertext"]) for entry in entries]
     for path in (pool.directory / f"{name}.log", *(pool.directory / name).rglob("*")):
         with suppress(FileNotFoundError, IsADirectoryError):
             contents.append(path.read_bytes())
+    members = pool.create_administrator().get_json("/v1/admin/members")
     others = [member for member in members if member["role"] == "site" and member["name"] != name]
-    if len(others) != len(SITE_NAMES) - 1:
-        yield f"the checkpoint has {len(others)} other sites, expected {len(SITE_NAMES) - 1}"
     for text in (member[key] for member in others for key in ("name", "public_key")):
         if any(secret in content for content in contents for secret in (text.encode(), data_keys[-1].encode())):
-            yield f"a file of {name} holds {text} or the pool's private key"
+            yield f"a file of {name} holds {text} or the pool's data key"
 
 
 def accept_quorum(pool: LocalPool, name: str, quorum: int) -> None:
@@ -94,12 +97,16 @@ def check_rosters(pool: LocalPool) -> Iterator[str]:
     pool.kill_processes(FORGING_SITE)
     accept_quorum(pool, FORGING_SITE, 3)  # Only the last site has joined at a quorum of 4.
     yield from check_command(pool, f"pool revoke {REVOKED_SITE}")
-    tag = pool.create_administrator().get_json("/v1/checkpoint")["tag"]
-    wait_until(lambda: read_checkpoint(pool, HONEST_SITES[0])["tag"] == tag, "the checkpoint", CHECKPOINT_TIMEOUT_S)
-    yield from check_checkpoint(pool, HONEST_SITES[0])
+    administrator_path = pool.pool_directory / "admin" / ADMINISTRATOR_LOG_FILE_NAME
+    index, site_path = (
+        read_log(administrator_path)["head"]["message"]["index"],
+        pool.directory / HONEST_SITES[0] / SITE_LOG_FILE_NAME,
+    )
+    wait_until(lambda: read_log(site_path)["head"]["message"]["index"] >= index, "the revocation's entry")
+    yield from check_log(pool, HONEST_SITES[0])
 
-    print_step("a restore without the administrator's checkpoint; the revoked and the suspended site have older ones")
-    (pool.pool_directory / "admin" / CHECKPOINT_FILE_NAME).unlink()
+    print_step("a restore without the administrator's log; the suspended site has an older one")
+    administrator_path.unlink()
     pool.kill_processes(REVOKED_SITE)
     stepped.start_sites()
     yield from stepped.restore("backup")

@@ -82,10 +82,14 @@ def check_key(client: MemberClient, expected_status: int) -> Iterator[str]:
             yield f"node {index} replied {status} to a key of {client.name}, expected {expected_status}"
 
 
-def reinstate_auditor(pool: LocalPool) -> Iterator[str]:
-    """A restore cannot know whether the auditor was revoked after the backup, so it must refuse it."""
-    yield from check_key(MemberClient(pool.directory / "auditor"), 401)
-    yield from check_command(pool, "pool reinstate auditor")
+def check_recovery(pool: LocalPool, head: Json) -> Iterator[str]:
+    """The restored pool must resume at ``head`` once its sites run, and without a discontinuity."""
+    yield from check_command(pool, "pool reconcile --wait-s 120")
+    administrator = pool.create_administrator()
+    if (restored_head := administrator.get_json("/v1/head")["message"]) != head["message"]:
+        yield f"the restored head is {restored_head}, expected {head['message']}"
+    if discontinuities := administrator.get_json("/v1/discontinuities"):
+        yield f"the restored pool has the discontinuities {discontinuities}"
 
 
 def restore_pool(pool: LocalPool, backup_name: str, is_signed: bool = True) -> Iterator[str]:
@@ -103,17 +107,12 @@ def restore_pool(pool: LocalPool, backup_name: str, is_signed: bool = True) -> I
     pool.run_command("pool", "rotate-node-key")
     pool.run_command("pool", "pause")
     start_sites(pool, *SITE_EPISODES)
-    administrator = pool.create_administrator()
-    wait_until(lambda: not administrator.get_json("/v1/admin/restore")["pending_sites"], "the sites' reports")
-    exit_code, output = pool.run_command("pool", "reconcile", check=False)
-    if exit_code and "upgrade" in output:
-        yield from check_command(pool, "pool upgrade --force")
-    if exit_code:
-        yield from check_command(pool, "pool reconcile")
+    yield from check_recovery(pool, head)
     pool.kill_processes(*SITE_EPISODES)
-    if (restored_head := administrator.get_json("/v1/head")) != head:
-        yield f"the restored head is {restored_head}, expected {head}"
-    yield from reinstate_auditor(pool)
+    if not is_signed:  # Such a backup has no log, so nothing shows whether the auditor was revoked after it.
+        yield from check_key(MemberClient(pool.directory / "auditor"), 401)
+        yield from check_command(pool, "pool reinstate auditor")
+        yield from check_command(pool, "pool upgrade --force")
     pool.run_command("pool", "resume")
     yield from run_round(pool)
     yield from check_command(pool, "replay -c restored/admin", succeeds=False)

@@ -18,7 +18,7 @@ from .client import MemberClient
 from .formats import Json, encode_message
 from .processes import LocalPool, print_step, wait_until
 from .record import list_accepted
-from .scenarios import ALL_NODES, check_command, reinstate_auditor
+from .scenarios import ALL_NODES, check_command, check_recovery
 from .succession import check_starts
 
 SITE_NAMES = [f"site-{index}" for index in range(8)]
@@ -142,12 +142,7 @@ class SteppedPool:
         pool.pool_directory = output_directory
         pool.start_nodes(ALL_NODES)
         pool.wait_until_ready(ALL_NODES)
-        administrator = pool.create_administrator()
-        wait_until(lambda: not administrator.get_json("/v1/admin/restore")["pending_sites"], "the sites' reports")
-        yield from check_command(pool, "pool reconcile")
-        yield from reinstate_auditor(pool)
-        if (restored_head := administrator.get_json("/v1/head")) != head:
-            yield f"the restored head is {restored_head}, expected {head}"
+        yield from check_recovery(pool, head)
 
     def check_history(self) -> Iterator[str]:
         administrator = self.pool.create_administrator()
