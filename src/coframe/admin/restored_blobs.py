@@ -18,7 +18,7 @@ from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.blobs.archive import format_key, open_archive
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.layout import Piece
-from coframe.storage.blobs.maintenance import MIN_LOCAL_REPORT_COUNT
+from coframe.storage.blobs.maintenance_plan import MIN_LOCAL_REPORT_COUNT
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.store import choose_at_rest_piece
 

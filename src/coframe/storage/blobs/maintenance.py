@@ -1,11 +1,14 @@
-"""One node's background work: orphan collection, retention, repair, recoding, archiving and scrubbing."""
+"""One node's background work: orphan collection, retention, repair, recoding, archiving and scrubbing.
+
+It gathers the listings, and executes what ``maintenance_plan.py`` decides from them.
+"""
 
 import asyncio
 import random
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -13,6 +16,7 @@ from typing import Protocol
 import structlog
 from msgspec import UNSET
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation, run_periodically
 from coframe.concurrency.tasks import start_task
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
@@ -25,6 +29,15 @@ from coframe.storage.blobs.directory import parse_quarantined_name
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import FULL_COPY, Piece, count_tolerated_losses
+from coframe.storage.blobs.maintenance_plan import (
+    EndedRound,
+    PoolProgress,
+    RoundPlan,
+    list_changed_rounds,
+    list_excess_reports,
+    list_new_rounds,
+    select_readable_blobs,
+)
 from coframe.storage.blobs.probing import PeerProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
 from coframe.storage.blobs.round_checks import RoundChecks
@@ -33,6 +46,8 @@ from coframe.storage.blobs.status import DETACHED_VOLUME_MESSAGE, StatusWriter
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms
+
+__all__ = ["MAX_REPORT_FRACTION", "Maintenance", "PoolProgress", "UnreadableReportError"]
 
 PASS_INTERVAL_S = 1.0
 COLLECTION_INTERVAL_S = 10.0
@@ -43,39 +58,10 @@ MAX_LISTING_TIME_S = 0.05  # A longer listing has waited for a failing node.
 MAX_RETRY_DELAY_S = 60.0
 EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhaps a read of its report.
 MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
-MIN_LOCAL_REPORT_COUNT = 2
 REPORT_EVICTION_DELAY_S = 10.0  # Exceeds SPACE_REQUEST_LIFETIME_S, for which a satisfied request stays in effect.
 MARKER_RENEWAL_INTERVAL_S = 3 * 3600.0  # An S3 lifecycle rule deletes an object after one day at the earliest.
 
 logger = structlog.get_logger()
-
-
-@dataclass(frozen=True)
-class PoolProgress:
-    round_number: int
-    ended_round_number: int
-    is_publishing: bool
-    blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
-    retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
-    deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
-    # The longest that any node has published. The others may delete by it, so older submissions are not checked.
-    presumed_retention_round_count: int = 0
-    may_evict: bool = True  # A node without the archive cannot read an evicted blob.
-    archive_conflict: str | None = None  # Names a node that has published another archive than this one.
-    reference_payloads: frozenset[BlobRef] = frozenset()  # Of expired rounds, but a retained round can read them.
-
-    @property
-    def expired_round_count(self) -> int:
-        return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
-
-    @property
-    def presumed_expired_round_count(self) -> int:
-        count = self.presumed_retention_round_count or self.retention_round_count
-        return max(0, self.ended_round_number - count) if count else 0
-
-    def list_recovered_rounds(self) -> set[int]:
-        """Return the rounds whose weights a restored pool has received before it has ended them."""
-        return {blob.round_number for blob in self.blobs_in_use if blob.round_number > self.round_number}
 
 
 class UnreadableReportError(RefusalError):
@@ -160,7 +146,8 @@ class Maintenance:
     async def run(self) -> None:
         try:
             prober = PeerProber(self._store.peers)
-            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), prober.run(), self._maintain_markers()])
+            scrubs = run_periodically(self._scrub_and_log, self._store.options.scrub_interval_s)
+            await run_tasks([self._repeat_passes(), scrubs, prober.run(), self._maintain_markers()])
         finally:
             if self._transfer is not None and self._transfer[1].cancel():
                 await asyncio.wait([self._transfer[1]])
@@ -287,22 +274,16 @@ class Maintenance:
     async def _maintain_markers(self) -> None:
         """The checks of the rounds report the archive's errors."""
         while self._archive_identity is not None:
-            try:
-                await self._archive_identity.publish_marker()
-            except RefusalError:
-                await asyncio.sleep(PASS_INTERVAL_S)
-                continue
+            await retry_operation(self._archive_identity.publish_marker, RetryPolicy(PASS_INTERVAL_S), RefusalError)
             with suppress(RefusalError):  # The archive may forbid overwriting an object.
                 await self._archive_identity.renew_markers()
             await asyncio.sleep(MARKER_RENEWAL_INTERVAL_S)
 
-    async def _repeat_scrubs(self) -> None:
-        while True:
-            await asyncio.sleep(self._store.options.scrub_interval_s)
-            try:
-                await self.scrub_pieces()
-            except RefusalError as error:
-                logger.warning("scrub_failed", error=str(error))
+    async def _scrub_and_log(self) -> None:
+        try:
+            await self.scrub_pieces()
+        except RefusalError as error:
+            logger.warning("scrub_failed", error=str(error))
 
     def _is_busy(self) -> bool:
         return bool(self._progress and self._progress.is_publishing) or self._directory.has_active_transfers()
@@ -338,23 +319,11 @@ class Maintenance:
             for round_number in (*range(progress.round_number + 1), *progress.list_recovered_rounds()):
                 checks.schedule_check(round_number, is_suspect=True)
         elif previous is not None:
-            for round_number in progress.list_recovered_rounds() - previous.list_recovered_rounds():
+            for round_number in list_new_rounds(previous, progress):
                 checks.schedule_check(round_number)
-            for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
-                checks.schedule_check(round_number)
-                checks.schedule_routine_check(0)
-                if self._archiver is not None:
-                    checks.schedule_routine_check(round_number - options.local_round_count)
-            for round_number in range(previous.expired_round_count + 1, progress.expired_round_count + 1):
+            local_round_count = options.local_round_count if self._archiver else None
+            for round_number in list_changed_rounds(previous, progress, local_round_count):
                 checks.schedule_routine_check(round_number)
-            counts = previous.presumed_expired_round_count, progress.presumed_expired_round_count
-            for round_number in range(min(counts) + 1, max(counts) + 1):
-                checks.schedule_routine_check(round_number)
-            for blob in previous.reference_payloads - progress.reference_payloads:
-                checks.schedule_routine_check(blob.round_number)
-            for blob in previous.blobs_in_use ^ progress.blobs_in_use:
-                if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
-                    checks.schedule_routine_check(blob.round_number)
         while progress.may_evict and self._unevicted_rounds:
             checks.schedule_routine_check(self._unevicted_rounds.pop())
         self._collect_transfer()
@@ -399,12 +368,8 @@ class Maintenance:
         self._unreadable_blobs = unreadable_blobs
 
     def _schedule_report_eviction(self, progress: PoolProgress, max_bytes: int) -> None:
-        if self._archiver is None:
-            return
-        total_bytes = 0
-        for round_number in sorted(self._report_bytes, reverse=True):
-            total_bytes += self._report_bytes[round_number]
-            if total_bytes > max_bytes and round_number <= progress.ended_round_number - MIN_LOCAL_REPORT_COUNT:
+        if self._archiver is not None:
+            for round_number in list_excess_reports(self._report_bytes, progress, max_bytes):
                 self._evicted_report_count = max(self._evicted_report_count, round_number)
                 self._checks.schedule_routine_check(round_number)
 
@@ -529,7 +494,7 @@ class Maintenance:
     ) -> set[BlobRef] | None:
         """Return the round's blobs. Without a readable report, repair what the nodes list, and return None."""
         list_blobs = partial(self._catalog.list_round_blobs, round_number)
-        held_blobs = {blob for blob, holdings in inventory.holdings.items() if count_tolerated_losses(holdings) >= 0}
+        held_blobs = select_readable_blobs(inventory.holdings, inventory)
         try:
             if self._archiver is None or any(blob.kind is BlobKind.RECORD for blob in held_blobs):
                 blobs = await list_blobs()
@@ -579,19 +544,15 @@ class Maintenance:
     async def _maintain_ended_round(
         self, round_number: int, progress: PoolProgress, inventory: Inventory, check: RoundCheck
     ) -> None:
-        options, age = self._store.options, progress.ended_round_number - round_number
         if (blobs := await self._list_named_blobs(round_number, inventory, check)) is None:
             return
         blobs |= {blob for blob in progress.blobs_in_use if inventory.holdings.get(blob)}
-        submissions = {blob for blob in blobs if blob.kind is BlobKind.SUBMISSION}
-        # The longest setting applies: one node's mistyped one must delete nothing, least of all from the archive.
-        retained_blobs = blobs - submissions if round_number <= progress.expired_round_count else blobs
-        undeleted_blobs = retained_blobs | progress.reference_payloads
-        own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
-        for piece in own_pieces:
-            if piece.blob not in undeleted_blobs and piece.blob not in progress.blobs_in_use:
-                await run_disk_task(self._directory.delete_piece, piece)
-        if round_number <= progress.expired_round_count:
+        ended = EndedRound(
+            round_number, blobs, await run_disk_task(self._directory.list_pieces, round_number), progress
+        )
+        for piece in ended.list_obsolete_pieces():
+            await run_disk_task(self._directory.delete_piece, piece)
+        if ended.is_expired:
             await run_disk_task(self._directory.delete_empty_directories, round_number)
 
         archiver, archived_blobs = self._archiver, set[BlobRef]()
@@ -600,99 +561,91 @@ class Maintenance:
                 archived_blobs = await archiver.find_archived_blobs(round_number, blobs)
             except RefusalError as error:
                 archiver, check.is_work_left, check.error = None, True, str(error)
-        current = await self._refresh_progress(round_number, progress, submissions - archived_blobs, inventory)
+        current = await self._refresh_progress(round_number, progress, ended.submissions - archived_blobs, inventory)
         if progress.expired_round_count < round_number <= current.expired_round_count:
             self._checks.schedule_routine_check(round_number)
-            retained_blobs = blobs - submissions
-        kept_blobs = retained_blobs
-        if round_number <= current.presumed_expired_round_count:
-            kept_blobs = blobs - submissions
-        elif round_number <= progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
-            kept_blobs = retained_blobs - {
-                blob for blob in submissions - archived_blobs if count_tolerated_losses(inventory.holdings[blob]) < 0
-            }
+        kept_blobs = ended.select_kept_blobs(current, archived_blobs, inventory)
         await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
         await self._restore_evicted_blobs(archived_blobs & progress.blobs_in_use, inventory, check)
-        unarchived_blobs = kept_blobs - archived_blobs
-        is_suspect = round_number in self._checks.suspect_rounds
-        is_evictable = age >= options.local_round_count or self._directory.space.is_space_requested()
-        if is_evictable and self._archiver is not None and not progress.may_evict:
-            is_evictable = False
-            self._unevicted_rounds.add(round_number)
-        # The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep.
-        # Another node may have evicted its pieces early. It does not restore those, so they do not count as missing.
-        restorable_blobs = {
-            blob
-            for blob in kept_blobs
-            if is_suspect and not is_evictable and self._repairer.choose_code(blob, inventory)
-        }
-        local_blobs = {
-            blob
-            for blob in kept_blobs
-            if blob in progress.blobs_in_use
-            or (age < MIN_LOCAL_REPORT_COUNT if blob.kind is BlobKind.RECORD else blob in restorable_blobs)
-        }
-        readable_blobs = {blob for blob in kept_blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0}
-        await self._repairer.repair_blobs(unarchived_blobs | local_blobs & readable_blobs, inventory, is_suspect, check)
+
+        is_suspect, is_evictable = round_number in self._checks.suspect_rounds, self._check_eviction(ended)
+        plan = ended.plan_round(
+            kept_blobs,
+            archived_blobs,
+            inventory,
+            restorable_blobs={
+                blob for blob in kept_blobs if is_suspect and self._repairer.choose_code(blob, inventory)
+            },
+            is_evictable=is_evictable,
+            is_report_evictable=round_number <= self._evicted_report_count,
+        )
+        await self._repairer.repair_blobs(plan.blobs_to_repair, inventory, is_suspect, check)
         if self._archiver is not None:
-            check.unarchived_bytes = sum(blob.size for blob in unarchived_blobs if inventory.holdings[blob])
+            check.unarchived_bytes = sum(blob.size for blob in plan.unarchived_blobs if inventory.holdings[blob])
             if archiver is None:  # What the nodes cannot rebuild may have been evicted.
                 check.missing_count, check.lost_count = check.missing_count + check.lost_count, 0
         await self._conclude_check(round_number, inventory, check)
-        if inventory.is_complete and archiver is None:
-            await self._repairer.recode_blobs(kept_blobs, inventory, check)
         if archiver is None:
+            if inventory.is_complete:
+                await self._repairer.recode_blobs(kept_blobs, inventory, check)
             return
 
-        # The report goes last, since only it tells what the nodes must keep while the archive is unreachable.
-        is_report_evictable = is_evictable and round_number <= self._evicted_report_count and not unarchived_blobs
-        due_pieces = [
-            piece
-            for piece in sorted(own_pieces, key=lambda piece: piece.blob.kind is BlobKind.RECORD)
-            if piece.blob in kept_blobs
-            and piece.blob not in progress.blobs_in_use
-            and (is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable)
-        ]
+        failure = None
+        try:
+            await self._archive_round(archiver, ended, plan, archived_blobs, check)
+        except RefusalError as error:
+            failure = error
+        if is_evictable:
+            await run_disk_task(self._directory.delete_empty_directories, round_number)
+        if inventory.is_complete and (not is_evictable or failure or self._transfer_error):
+            degraded_blobs = self._list_degraded_blobs(plan.unarchived_blobs if is_evictable else kept_blobs, inventory)
+            await self._repairer.recode_blobs(degraded_blobs, inventory, check)
+        if failure is not None:
+            raise failure
+
+    def _check_eviction(self, ended: EndedRound) -> bool:
+        """Return whether the round's pieces may be evicted now. One that must wait for ``may_evict`` is remembered."""
+        is_due = ended.age >= self._store.options.local_round_count or self._directory.space.is_space_requested()
+        if is_due and self._archiver is not None and not ended.progress.may_evict:
+            self._unevicted_rounds.add(ended.round_number)
+            return False
+        return is_due
+
+    async def _archive_round(
+        self, archiver: Archiver, ended: EndedRound, plan: RoundPlan, archived_blobs: set[BlobRef], check: RoundCheck
+    ) -> None:
+        round_number = ended.round_number
         # A slow transfer is followed by another check, which must not start the same deletions again.
-        must_purge = round_number <= progress.expired_round_count and (
-            round_number not in self._purged_rounds or bool(archived_blobs - undeleted_blobs)
+        must_purge = ended.is_expired and (
+            round_number not in self._purged_rounds or bool(archived_blobs - ended.undeleted_blobs)
         )
 
-        async def archive_round(archiver: Archiver = archiver) -> None:
+        async def transfer_blobs() -> None:
             if must_purge:
-                await archiver.delete_blobs(round_number, blobs - undeleted_blobs)
-                if not submissions and (reports := await archiver.list_records(round_number) - blobs):
+                await archiver.delete_blobs(round_number, ended.blobs - ended.undeleted_blobs)
+                if not ended.submissions and (reports := await archiver.list_records(round_number) - ended.blobs):
                     lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
                     await archiver.delete_blobs(round_number, lost_submissions)
                 self._purged_rounds.add(round_number)
-            uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
+            uploaded_blobs = await archiver.upload_share(round_number, list(plan.blobs_to_upload))
             check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
-            pieces = [piece for piece in due_pieces if piece.blob in archived_blobs or piece.blob in uploaded_blobs]
+            pieces = [
+                piece for piece in plan.pieces_to_evict if piece.blob in archived_blobs or piece.blob in uploaded_blobs
+            ]
             if pieces and self._archive_identity is not None:
                 with suppress(RefusalError):  # A pool whose metadata is full still needs its disk space.
                     await self._archive_identity.publish_marker()
-                await self._archive_identity.prepare_eviction(progress.ended_round_number)
+                await self._archive_identity.prepare_eviction(ended.progress.ended_round_number)
             for piece in pieces:
                 await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
                 if piece.blob.kind is not BlobKind.RECORD:
                     self._postpone_report_eviction()
 
-        check.is_work_left |= bool(unarchived_blobs)
-        failure = None
-        if must_purge or unarchived_blobs or due_pieces:
-            try:
-                await self._run_transfer(round_number, archive_round, check)
-            except RefusalError as error:
-                failure = error
+        check.is_work_left |= bool(plan.unarchived_blobs)
+        if must_purge or plan.unarchived_blobs or plan.pieces_to_evict:
+            await self._run_transfer(round_number, transfer_blobs, check)
         else:
-            await archive_round()  # It sends no request.
-        if is_evictable:
-            await run_disk_task(self._directory.delete_empty_directories, round_number)
-        if inventory.is_complete and (not is_evictable or failure or self._transfer_error):
-            degraded_blobs = self._list_degraded_blobs(unarchived_blobs if is_evictable else kept_blobs, inventory)
-            await self._repairer.recode_blobs(degraded_blobs, inventory, check)
-        if failure is not None:
-            raise failure
+            await transfer_blobs()  # It sends no request.
 
     async def _run_transfer(
         self, round_number: int, archive_round: Callable[[], Coroutine[object, None, None]], check: RoundCheck

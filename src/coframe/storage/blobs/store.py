@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
@@ -30,7 +31,7 @@ from coframe.storage.blobs.unreadable_blobs import UnreadableBlobs
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 
 CAPACITY_TIMEOUT_S = 2.0
-FETCH_RETRY_DELAY_S = 1.0
+FETCH_RETRY_POLICY = RetryPolicy(1.0)
 # A publication waits for the hash of the weights, and then for their write.
 HASHED_BYTES_PER_THREAD = 8 << 20
 MAX_HASHING_THREAD_COUNT = 8
@@ -231,10 +232,8 @@ class BlobStore:
             raise
 
     async def _repeat_fetch(self, blob: BlobRef) -> tuple[memoryview | None, bool]:
-        while True:
-            await asyncio.sleep(FETCH_RETRY_DELAY_S)
-            with suppress(RefusalError):
-                return await fetch_blob(self.peers, blob), False
+        await asyncio.sleep(FETCH_RETRY_POLICY.initial_delay_s)
+        return await retry_operation(partial(fetch_blob, self.peers, blob), FETCH_RETRY_POLICY, RefusalError), False
 
     def _read_local_blob(self, blob: BlobRef) -> memoryview | None:
         with suppress(OSError):  # The other nodes can serve what this disk cannot.

@@ -1,0 +1,162 @@
+"""What maintenance checks, deletes, repairs and evicts. All functions are pure; ``maintenance.py`` executes them."""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+
+from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.storage.blobs.layout import Piece, count_tolerated_losses
+from coframe.storage.blobs.repair import Inventory
+
+MIN_LOCAL_REPORT_COUNT = 2
+
+
+@dataclass(frozen=True)
+class PoolProgress:
+    round_number: int
+    ended_round_number: int
+    is_publishing: bool
+    blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
+    retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
+    deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
+    # The longest that any node has published. The others may delete by it, so older submissions are not checked.
+    presumed_retention_round_count: int = 0
+    may_evict: bool = True  # A node without the archive cannot read an evicted blob.
+    archive_conflict: str | None = None  # Names a node that has published another archive than this one.
+    reference_payloads: frozenset[BlobRef] = frozenset()  # Of expired rounds, but a retained round can read them.
+
+    @property
+    def expired_round_count(self) -> int:
+        return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
+
+    @property
+    def presumed_expired_round_count(self) -> int:
+        count = self.presumed_retention_round_count or self.retention_round_count
+        return max(0, self.ended_round_number - count) if count else 0
+
+    def list_recovered_rounds(self) -> set[int]:
+        """Return the rounds whose weights a restored pool has received before it has ended them."""
+        return {blob.round_number for blob in self.blobs_in_use if blob.round_number > self.round_number}
+
+
+def list_new_rounds(previous: PoolProgress, progress: PoolProgress) -> list[int]:
+    """Return the rounds that need their first check."""
+    recovered_rounds = progress.list_recovered_rounds() - previous.list_recovered_rounds()
+    return [*recovered_rounds, *range(previous.ended_round_number + 1, progress.ended_round_number + 1)]
+
+
+def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_round_count: int | None) -> list[int]:
+    """Return the rounds in which the blobs to keep have changed. ``local_round_count`` is None without an archive."""
+    rounds = []
+    for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
+        rounds += [0] if local_round_count is None else [0, round_number - local_round_count]
+    rounds += range(previous.expired_round_count + 1, progress.expired_round_count + 1)
+    counts = previous.presumed_expired_round_count, progress.presumed_expired_round_count
+    rounds += range(min(counts) + 1, max(counts) + 1)
+    rounds += [blob.round_number for blob in previous.reference_payloads - progress.reference_payloads]
+    last_round = 0 if local_round_count is None else progress.ended_round_number
+    changed_blobs = previous.blobs_in_use ^ progress.blobs_in_use
+    return rounds + [blob.round_number for blob in changed_blobs if blob.round_number <= last_round]
+
+
+def list_excess_reports(report_bytes: Mapping[int, int], progress: PoolProgress, max_bytes: int) -> list[int]:
+    """Return the rounds whose reports are to be evicted, so that the newer ones take at most ``max_bytes``."""
+    rounds, total_bytes = [], 0
+    for round_number in sorted(report_bytes, reverse=True):
+        total_bytes += report_bytes[round_number]
+        if total_bytes > max_bytes and round_number <= progress.ended_round_number - MIN_LOCAL_REPORT_COUNT:
+            rounds.append(round_number)
+    return rounds
+
+
+def select_readable_blobs(blobs: Iterable[BlobRef], inventory: Inventory) -> set[BlobRef]:
+    return {blob for blob in blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0}
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    """What a node does with the blobs that it keeps of an ended round."""
+
+    unarchived_blobs: set[BlobRef]
+    blobs_to_repair: set[BlobRef]
+    blobs_to_upload: set[BlobRef]
+    pieces_to_evict: list[Piece]  # Each only once the archive has its blob.
+
+
+@dataclass(frozen=True)
+class EndedRound:
+    round_number: int
+    blobs: set[BlobRef]  # The report, what it names, and what the next round needs.
+    own_pieces: list[Piece]
+    progress: PoolProgress
+
+    @property
+    def age(self) -> int:
+        return self.progress.ended_round_number - self.round_number
+
+    @property
+    def is_expired(self) -> bool:
+        """The longest retention applies: one node's mistyped one must delete nothing, least of all from the archive."""
+        return self.round_number <= self.progress.expired_round_count
+
+    @property
+    def submissions(self) -> set[BlobRef]:
+        return {blob for blob in self.blobs if blob.kind is BlobKind.SUBMISSION}
+
+    @property
+    def undeleted_blobs(self) -> set[BlobRef]:
+        return (self.blobs - self.submissions if self.is_expired else self.blobs) | self.progress.reference_payloads
+
+    def list_obsolete_pieces(self) -> list[Piece]:
+        needed_blobs = self.undeleted_blobs | self.progress.blobs_in_use
+        return [piece for piece in self.own_pieces if piece.blob not in needed_blobs]
+
+    def select_kept_blobs(
+        self, current: PoolProgress, archived_blobs: set[BlobRef], inventory: Inventory
+    ) -> set[BlobRef]:
+        """Return the blobs whose absence is a loss. ``current`` may be newer than ``progress``."""
+        if self.is_expired or self.round_number <= max(
+            current.expired_round_count, current.presumed_expired_round_count
+        ):
+            return self.blobs - self.submissions
+        if self.round_number <= self.progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
+            unarchived_submissions = self.submissions - archived_blobs
+            return self.blobs - unarchived_submissions | select_readable_blobs(unarchived_submissions, inventory)
+        return self.blobs
+
+    def plan_round(
+        self,
+        kept_blobs: set[BlobRef],
+        archived_blobs: set[BlobRef],
+        inventory: Inventory,
+        *,
+        restorable_blobs: Collection[BlobRef],
+        is_evictable: bool,
+        is_report_evictable: bool,
+    ) -> RoundPlan:
+        """``restorable_blobs`` lack a piece that this node may have lost.
+
+        The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep. Another
+        node may have evicted its pieces early. It does not restore those, so they do not count as missing.
+        """
+        unarchived_blobs, blobs_in_use = kept_blobs - archived_blobs, self.progress.blobs_in_use
+        readable_blobs = select_readable_blobs(kept_blobs, inventory)
+
+        def is_local(blob: BlobRef) -> bool:
+            if blob.kind is BlobKind.RECORD:
+                return self.age < MIN_LOCAL_REPORT_COUNT
+            return not is_evictable and blob in restorable_blobs
+
+        # The report goes last, since only it tells what the nodes must keep while the archive is unreachable.
+        is_report_due = is_report_evictable and not unarchived_blobs
+        due_pieces = [
+            piece
+            for piece in sorted(self.own_pieces, key=lambda piece: piece.blob.kind is BlobKind.RECORD)
+            if is_evictable
+            and piece.blob in kept_blobs
+            and piece.blob not in blobs_in_use
+            and (is_report_due or piece.blob.kind is not BlobKind.RECORD)
+        ]
+        local_blobs = {blob for blob in readable_blobs if blob in blobs_in_use or is_local(blob)}
+        return RoundPlan(
+            unarchived_blobs, unarchived_blobs | local_blobs, unarchived_blobs & readable_blobs, due_pieces
+        )
