@@ -1,7 +1,6 @@
 """Chooses the node for each operation, and retries the operation on that node or another."""
 
 import asyncio
-import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -14,12 +13,12 @@ from coframe.client.chain_exchange import exchange_chains
 from coframe.client.credentials import Credentials
 from coframe.client.requests import ClientOptions, Request
 from coframe.client.watchdog import IdleConnectionError, StallError, Watchdog
+from coframe.concurrency.retries import RetryPolicy
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 
 __all__ = ["Attempt", "ClientOptions", "Connection", "Request"]
 
-MIN_BACKOFF_S = 0.05
-MAX_BACKOFF_S = 2.0
+RETRY_POLICY = RetryPolicy(0.05 / 1.5, 2.0, growth_factor=1.5, jitter_fraction=0.5)
 FIRST_WARNING_DELAY_S = 5.0
 LASTING_FAILURE_S = 5.0
 WARNING_INTERVAL_S = 60.0
@@ -115,7 +114,7 @@ class Connection(ClientState):
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
             failed_at = time.monotonic()
             if attempt.has_advanced:
-                failure_count, first_failure_at = 0, None
+                failure_count, stall_count, first_failure_at = 0, 0, None
             # A node queues downloads, so this one may wait for the others that share the link.
             if first_failure_at is None or (
                 attempt.is_download and self.options.link.has_download_advanced(first_failure_at)
@@ -133,8 +132,7 @@ class Connection(ClientState):
                 if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
                     attempt.reset_connection()
             if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
-                backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))
-                await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
+                await asyncio.sleep(RETRY_POLICY.compute_delay(failure_count))
 
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Self
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from coframe.client.log_file import LOG_FILE_NAMES, LogFile
 from coframe.client.transport import PoolClient
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
@@ -33,8 +35,7 @@ from coframe.protocol.pool_log import (
 
 MIN_POLL_INTERVAL_S = 0.1  # Between two requests that bring nothing new.
 RETRY_TIMEOUT_S = 5.0
-MIN_ERROR_DELAY_S = 0.5
-MAX_ERROR_DELAY_S = 15.0
+ERROR_RETRY_POLICY = RetryPolicy(0.5, 15.0)
 
 Supplier = Callable[[PoolClient, RecoveryNeeds], Awaitable[None]]
 
@@ -94,32 +95,25 @@ class Witness:
 
     async def fetch_current_log(self) -> None:
         """Like ``synchronize_log``, but wait through an outage, and keep the stored log if the pool's is refused."""
-        while True:
-            try:
-                await self.synchronize_log()
-                return
-            except UnavailableError:
-                await asyncio.sleep(MIN_POLL_INTERVAL_S)
-            except (RefusalError, LogConflictError):
-                return
+        with suppress(RefusalError, LogConflictError):
+            await retry_operation(self.synchronize_log, RetryPolicy(MIN_POLL_INTERVAL_S), UnavailableError)
 
     async def _follow_log(self) -> None:
-        error_delay_s = MIN_ERROR_DELAY_S
-        while True:
+        async def poll_log() -> None:
             started_at = time.monotonic()
-            try:
-                if not await self._exchange_report(MAX_WAIT_MS):
-                    await asyncio.sleep(started_at + MIN_POLL_INTERVAL_S - time.monotonic())
-                error_delay_s = MIN_ERROR_DELAY_S
-            except UnavailableError:  # The client has waited between its attempts. The pool may be about to recover.
-                await asyncio.sleep(MIN_POLL_INTERVAL_S)
-            except (CoframeError, OSError) as error:
-                is_refused = getattr(error, "reason", None) in (Reason.UNAUTHENTICATED, Reason.NOT_FOUND)
-                if not is_refused and error_delay_s == MIN_ERROR_DELAY_S:
-                    logger.warning("the pool log is not stored", cause=str(error))
-                self._pool.connection.leave_node(self._pool.connection.node_index)
-                await asyncio.sleep(error_delay_s)
-                error_delay_s = min(2 * error_delay_s, MAX_ERROR_DELAY_S)
+            if not await self._exchange_report(MAX_WAIT_MS):
+                await asyncio.sleep(started_at + MIN_POLL_INTERVAL_S - time.monotonic())
+
+        def leave_node(error: Exception, failure_count: int) -> None:
+            is_refused = getattr(error, "reason", None) in (Reason.UNAUTHENTICATED, Reason.NOT_FOUND)
+            if not is_refused and failure_count == 1:
+                logger.warning("the pool log is not stored", cause=str(error))
+            self._pool.connection.leave_node(self._pool.connection.node_index)
+
+        # In an outage the client has waited between its attempts, and the pool may be about to recover.
+        poll_through_outage = partial(retry_operation, poll_log, RetryPolicy(MIN_POLL_INTERVAL_S), UnavailableError)
+        while True:
+            await retry_operation(poll_through_outage, ERROR_RETRY_POLICY, (CoframeError, OSError), leave_node)
 
     async def _exchange_report(self, wait_ms: int) -> bool:
         """Send one report and act on the reply. Return whether the next report will differ."""
