@@ -13,6 +13,7 @@ from coframe.storage.blobs.ingest import READ_INTERVAL_S, BodyReader
 from tests.deterministic.world import Host, World, poll_until
 
 DISK_LATENCY_S = 0.003
+MIRROR_PREFIX = "mirror/"  # Marks the uploads that other nodes can resume.
 
 
 class SimulatedDisks:
@@ -97,18 +98,22 @@ class SimulatedBlobStore:
         data = self._host.uploads[upload_id] = bytearray(stored[:offset])
         try:
             await self._receive_body(blob, data, read_body, permit)
+        except ConnectionError:
+            # The real store also mirrors during a stream, but that can fail. So here a crash loses all of the stream.
+            self._host.uploads[MIRROR_PREFIX + upload_id] = data.copy()
+            raise
         except RefusalError as error:
             if error.reason is not Reason.PAYLOAD_HASH_MISMATCH:
                 raise
             for index in self._world.list_connected_nodes(self._host.index):
-                self._world.nodes[index].uploads.pop(upload_id, None)
+                self._world.nodes[index].uploads.pop(MIRROR_PREFIX + upload_id, None)
             raise RefusalError(Reason.OFFSET_MISMATCH if offset else error.reason, error.message) from error
         self._host.uploads.pop(upload_id, None)
 
     def _find_upload(self, upload_id: str) -> bytes:
-        """Return the longest start of the upload that a reachable node has."""
-        indices = {self._host.index, *self._world.list_connected_nodes(self._host.index)}
-        return max((self._world.nodes[index].uploads.get(upload_id, b"") for index in sorted(indices)), key=len)
+        nodes = [self._world.nodes[index] for index in self._world.list_connected_nodes(self._host.index)]
+        mirrors = [node.uploads.get(MIRROR_PREFIX + upload_id, b"") for node in nodes]
+        return max([self._host.uploads.get(upload_id, b""), *mirrors], key=len)
 
     async def release(self, blob: BlobRef) -> None:
         pass
