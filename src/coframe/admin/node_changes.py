@@ -84,10 +84,16 @@ def _write_node(
     write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
 
 
+def _read_directory_id(pool_directory: Path) -> str:
+    return list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
+
+
 def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
-    actual = list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
-    if actual != (expected := client.credentials.identity.pool_id):
-        raise CoframeError(f"{pool_directory} is of pool {actual}, but the credentials are of pool {expected}")
+    directory_id, trust_root = _read_directory_id(pool_directory), client.trust_root
+    if not (
+        trust_root.chain.has_directory_id(directory_id) if trust_root.chain else directory_id == trust_root.pool_id
+    ):
+        raise CoframeError(f"the credentials are of pool {trust_root.pool_id}, but {pool_directory} is of another pool")
     load_authorities(pool_directory)
 
 
@@ -168,7 +174,7 @@ async def add_nodes(
     target += [allocate_loopback_address() for _ in range(node_count - len(target))]
     paths = {index: get_node_directory(pool_directory, index) for index in range(first_index, node_count)}
     for path in paths.values():
-        _check_unused_directory(NodeDirectory(path), client.credentials.identity.pool_id)
+        _check_unused_directory(NodeDirectory(path), _read_directory_id(pool_directory))
     running = await fetch_node_storage(client)
     options = {node_index: _choose_settings(pool_directory, node_index, running) for node_index in paths}
     node_set = await _request_target(client, pool_directory, current, tuple(target))
@@ -247,8 +253,7 @@ def _check_output_directory(pool_directory: Path, output_directory: Path) -> Non
     output = NodeDirectory(output_directory)
     if (output_directory / INCOMPLETE_MARKER_NAME).exists() and not output.data_directory.exists():
         if output.pool_record_path.exists():
-            pool = list_node_directories(pool_directory)[0].load_pool_record().identity.pool_id
-            _check_unused_directory(output, pool)
+            _check_unused_directory(output, _read_directory_id(pool_directory))
     else:
         check_empty_directory(output_directory)
 

@@ -3,20 +3,20 @@
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
+from coframe.admin.founding import ADMINISTRATOR_NAME, create_chain, save_pool_id, sign_founding
 from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
-from coframe.admin.root_key import check_regions, create_root_key, found_trust_chain, get_root_key_path
+from coframe.admin.root_key import check_regions, create_root_key, get_root_key_path
 from coframe.aggregation.definition import PoolDefinition
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.formats import get_round_format
-from coframe.node.keys.key_files import ensure_node_key, save_trust_chain
-from coframe.node.keys.key_store import CHAIN_KEY
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
 from coframe.node.ownership import build_owner, write_owner
+from coframe.node.pool_founding import accept_founding, build_offer, create_nonce
 from coframe.node.settings import (
     SETTINGS_FILE_NAME,
     NodeOptions,
@@ -26,9 +26,8 @@ from coframe.node.settings import (
     save_node_set,
     save_settings,
 )
-from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import Bytes, encode_message, hash_message
+from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
@@ -37,7 +36,6 @@ from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
-ADMINISTRATOR_NAME = "admin"
 ADMIN_DIRECTORY_NAME = "admin"
 AUTHORITY_DIRECTORY_NAME = "authority"
 INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated command write its output directory again.
@@ -176,7 +174,7 @@ def build_node_settings(
     ]
 
 
-def create_pool(
+def write_pool_directory(
     directory: Path,
     definition: PoolDefinition,
     node_count: int,
@@ -185,8 +183,8 @@ def create_pool(
     options: NodeOptions | Sequence[NodeOptions] | None = None,
     last_round: int | None = None,
     regions: Sequence[str] = (),
-) -> Credentials:
-    """Write ``node-I/``, ``admin/`` and ``authority/`` in ``directory``, and return the administrator's credentials.
+) -> PoolIdentity:
+    """Write ``node-I/``, ``admin/`` and ``authority/`` in ``directory``. The pool has no ID until it is founded.
 
     Without ``addresses``, the nodes get free loopback ports. ``options`` is one value for all nodes, or one for each.
     Without ``regions``, each node is its own region.
@@ -198,16 +196,13 @@ def create_pool(
     admin_directory, administrator_key = directory / ADMIN_DIRECTORY_NAME, SigningKey.generate()
     create_directory(directory)
     create_directory(admin_directory, PRIVATE_DIRECTORY_MODE)
-    directory_id = create_root_key(root_key_path := get_root_key_path(admin_directory), regions)
+    directory_id = create_root_key(get_root_key_path(admin_directory), regions)
     authorities = Authorities(create_authority(f"Coframe API authority {directory_id[:16]}"), create_node_authority())
     ca_certificate = authorities.api.encode_certificate().decode() if tls else None
     genesis, blobs = build_genesis(definition)
     node_directories = [NodeDirectory(get_node_directory(directory, index)) for index in range(node_count)]
-    node_keys = dict(enumerate(map(ensure_node_key, node_directories)))
-    nonces = directory_id, secrets.token_hex(32)
-    chain = found_trust_chain(root_key_path, hash_message(genesis), nonces, node_keys, ca_certificate)
     identity = PoolIdentity(
-        pool_id=chain.pool_id,
+        pool_id=directory_id,
         node_urls=tuple(settings.get_api_url(settings.node_index) for settings in all_settings),
         ca_certificate=ca_certificate,
     )
@@ -217,12 +212,31 @@ def create_pool(
 
     authorities.save(directory)
     for node_directory, settings in zip(node_directories, all_settings, strict=True):
-        save_trust_chain(node_directory, chain)
         write_node_directory(node_directory, settings, record, node_secrets, authorities)
         claim_blob_directory(node_directory, settings.node_index)
-        write_initial_records(node_directory, InitialRecords({CHAIN_KEY: encode_message(chain).decode()}))
         for blob, data in blobs.items():
             store_local_blob(node_directory.blobs_directory, blob, data)
-    save_credentials(admin_directory, Credentials(identity, ADMINISTRATOR_NAME, administrator_key))
-    (credentials := load_credentials(admin_directory)).trust_store.adopt_chain(chain)
-    return credentials
+    unfounded_identity = msgspec.structs.replace(identity, root_fingerprint=directory_id)
+    save_credentials(admin_directory, Credentials(unfounded_identity, ADMINISTRATOR_NAME, administrator_key))
+    return identity
+
+
+def found_local_pool(directory: Path) -> Credentials:
+    """Found the pool through its files instead of the network, and return the administrator's credentials.
+
+    The node directories are then a running pool's disks, and a copy of them is a snapshot.
+    """
+    admin_directory, nodes = directory / ADMIN_DIRECTORY_NAME, list_node_directories(directory)
+    for node in nodes:
+        create_nonce(node)
+    chain = create_chain(admin_directory, [build_offer(node, read_settings_file(node.path)) for node in nodes])
+    founding = sign_founding(load_credentials(admin_directory), chain)
+    for node in nodes:
+        accept_founding(node, founding)
+    return save_pool_id(admin_directory, chain)
+
+
+def create_pool(directory: Path, definition: PoolDefinition, *arguments: Any, **options: Any) -> Credentials:
+    """``write_pool_directory`` and ``found_local_pool``, for nodes that run in ``directory``."""
+    write_pool_directory(directory, definition, *arguments, **options)
+    return found_local_pool(directory)

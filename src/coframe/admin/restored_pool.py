@@ -11,6 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.backup import Backup
+from coframe.admin.founding import bind_credentials, may_found_pool
 from coframe.admin.pool_directory import (
     ADMIN_DIRECTORY_NAME,
     AUTHORITY_DIRECTORY_NAME,
@@ -73,6 +74,16 @@ def _choose_log(backup: Backup, stored: WitnessLog) -> LogSegment | None:
     return max(
         (log for log in logs if isinstance(log, LogSegment)), key=lambda log: log.head.message.position, default=None
     )
+
+
+def _load_pool_credentials(backup: Backup, admin_directory: Path) -> Credentials:
+    """A copy of the credentials from before the founding takes the pool's ID from the backup."""
+    credentials, history = load_credentials(admin_directory), backup.manifest.history
+    if may_found_pool(credentials) and history.trust and history.trust.origin is not None:
+        credentials = bind_credentials(credentials, history.trust)
+    if (actual := credentials.identity.pool_id) != history.pool:
+        raise CoframeError(f"the backup is of pool {history.pool}, but {admin_directory} is of {actual}")
+    return credentials
 
 
 def _choose_trust_root(backup: Backup, credentials: Credentials, root_key: RootKeyFile | None) -> TrustRoot:
@@ -166,11 +177,10 @@ def restore_pool(
     incomplete_paths = _list_incomplete_output(output_directory, pool_directory, backup.manifest.history.pool)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
-    if record.identity.pool_id != pool:
-        raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.pool_id}")
     admin_directory = pool_directory / ADMIN_DIRECTORY_NAME
+    credentials = _load_pool_credentials(backup, admin_directory)
     root_key = read_root_key(get_root_key_path(admin_directory))
-    trust_root = _choose_trust_root(backup, load_credentials(admin_directory), root_key)
+    trust_root = _choose_trust_root(backup, credentials, root_key)
     backup.manifest.verify_signature(trust_root)
     if backup.manifest.signature is UNSET and not allows_unsigned:
         raise CoframeError(
@@ -178,10 +188,8 @@ def restore_pool(
             "if a release before 0.4.0 wrote it, pass --allow-unsigned"
         )
     all_settings = read_target_settings(pool_directory, node_count)
-    stored_log = LogFile(pool_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).read_log()
-    credentials, administrator = _choose_administrator(
-        backup.manifest.members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME)
-    )
+    stored_log = LogFile(admin_directory, Role.ADMINISTRATOR).read_log()
+    credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
     initial_records = build_initial_records(backup, _choose_log(backup, stored_log), administrator, expired_round)

@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import click
 
 from coframe.admin.administrator_log import follow_log
+from coframe.admin.founding import ensure_pool_founded
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.client.credentials import load_credentials
@@ -53,7 +54,7 @@ def run_with_client(
     credentials = load_credentials(directory)
 
     async def run_operation(options: ClientOptions) -> T:
-        current = credentials
+        current = await ensure_pool_founded(directory, options)
         while True:
             async with PoolClient(current, options) as client:
                 try:

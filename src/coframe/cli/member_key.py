@@ -1,20 +1,26 @@
 """``coframe pool rotate-key`` and ``coframe site rotate-key``."""
 
-from functools import partial
 from pathlib import Path
 
 import click
 
+from coframe.admin.founding import ensure_pool_founded
 from coframe.cli.client import run_with_options
 from coframe.cli.output import print_json
 from coframe.client.credentials import load_credentials
 from coframe.client.network_settings import load_network_settings
+from coframe.client.requests import ClientOptions
+from coframe.protocol.members import Member
 from coframe.site.enrollment import rotate_key
 
 
 def rotate_member_key(directory: Path, as_json: bool) -> None:
+    async def rotate_founded_key(options: ClientOptions) -> Member:
+        await ensure_pool_founded(directory, options)
+        return await rotate_key(directory, options)
+
     identity = load_credentials(directory).identity
-    member = run_with_options(load_network_settings(directory), identity, partial(rotate_key, directory))
+    member = run_with_options(load_network_settings(directory), identity, rotate_founded_key)
     if as_json:
         print_json(member)
     else:

@@ -64,6 +64,11 @@ class NodeDirectory:
         return self.data_directory / "initial-records.json"
 
     @property
+    def founding_nonce_path(self) -> Path:
+        """Exists while the node may take part in a founding."""
+        return self.data_directory / "founding-nonce.json"
+
+    @property
     def keys_directory(self) -> Path:
         return self.path / "keys"
 

@@ -18,13 +18,13 @@ from coframe.node.ownership import (
     read_owner,
     write_owner,
 )
+from coframe.node.pool_founding import create_nonce
 from coframe.node.settings import (
     NODE_SET_FILE_NAME,
     NODE_SET_HASHES_FILE_NAME,
     read_node_set,
     save_node_set,
 )
-from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet
@@ -60,6 +60,7 @@ class DiskState:
     requires_owners: bool = True  # False until the first start of a directory whose release may have written none.
     has_metadata: bool = False  # An etcd log, or a database with records.
     has_initial_records: bool = False
+    is_unused: bool = False  # It has the genesis blobs, and no file that a founding or a running pool leaves.
     is_node_set_intact: bool = True
     recovered_node_set: NodeSet | None = None
     has_unhashed_node_set: bool = False
@@ -72,6 +73,7 @@ class DiskState:
 class StartAction:
     refusal: str | None = None
     unclaimed_volumes: list[Path] = field(default_factory=list)
+    awaits_founding: bool = False
     imports_legacy_records: bool = False
     discards_node_set: bool = False
     recovered_node_set: NodeSet | None = None
@@ -98,6 +100,11 @@ def _has_served_marker(directory: NodeDirectory, owner: DiskOwner) -> bool:
     return False
 
 
+def _has_pool_files(directory: NodeDirectory) -> bool:
+    paths = (directory.trust_chain_path, directory.path / NODE_SET_FILE_NAME, directory.path / LEGACY_RESTORED_NAME)
+    return any(map(Path.exists, paths)) or any((directory.blobs_directory / PIECES_DIRECTORY_NAME).glob("*/[1-9]*"))
+
+
 def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
     """The caller holds the directory's lock."""
     owner, has_unused_database = build_owner(directory, node_index), _is_database_unused(directory)
@@ -121,6 +128,7 @@ def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
         ),
         bool(directory.load_pool_record().requires_owners) or (directory.path / LEGACY_RESTORED_NAME).exists(),
         has_metadata=has_database or has_log,
+        is_unused=has_genesis and not _has_pool_files(directory),
         has_initial_records=directory.initial_records_path.exists(),
         is_node_set_intact=is_intact,
         recovered_node_set=recovered_node_set,
@@ -171,6 +179,7 @@ def choose_start_action(state: DiskState) -> StartAction:
         )
     return StartAction(
         unclaimed_volumes=[volume.path for volume in state.volumes if None in (volume.owner, volume.owner_copy)],
+        awaits_founding=state.is_unused and not state.has_metadata and not is_restored,
         imports_legacy_records=is_restored and state.has_legacy_records,
         # A surviving machine's file. The restored pool starts from the nodes in node.toml.
         discards_node_set=is_restored and not state.is_node_set_intact,
@@ -206,8 +215,8 @@ def apply_start_action(state: DiskState, action: StartAction) -> None:
     if action.imports_legacy_records:
         content = (directory.path / LEGACY_RECORDS_NAME).read_bytes()
         write_file_atomically(directory.initial_records_path, content, PRIVATE_FILE_MODE)
-    elif (directory.path / LEGACY_FIRST_START_NAME).exists() and not (state.has_metadata or state.has_initial_records):
-        write_initial_records(directory, InitialRecords({}))
+    if action.awaits_founding:
+        create_nonce(directory)
     for name in (LEGACY_RECORDS_NAME, LEGACY_FIRST_START_NAME, LEGACY_RESTORED_NAME):
         (directory.path / name).unlink(missing_ok=True)
     fsync_directory(directory.path)

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.pool_directory import create_pool
+from coframe.admin.pool_directory import found_local_pool, write_pool_directory
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
@@ -67,7 +67,7 @@ def create_workload_pool(
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
-    create_pool(directory, definition, spec.node_count, spec.tls, addresses, options, last_round=0)
+    write_pool_directory(directory, definition, spec.node_count, spec.tls, addresses, options, last_round=0)
 
 
 class LocalPool:
@@ -128,6 +128,7 @@ async def run_local_pool(
     workload: Workload, directory: Path, on_progress: ProgressCallback, keep_data: bool
 ) -> AsyncIterator[LocalPool]:
     await asyncio.to_thread(create_workload_pool, workload, directory, on_progress)
+    found_local_pool(directory)
     pool = LocalPool(workload, directory)
     async with contextlib.AsyncExitStack() as stack:
         if not keep_data:

@@ -14,8 +14,8 @@ from typing import Any, TypeVar
 import structlog
 
 from coframe.admin.administrator_log import create_witness
+from coframe.admin.founding import ensure_pool_founded
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
-from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import CoframeError
@@ -96,7 +96,7 @@ async def open_simulation(
                 )
                 pool = await stack.enter_async_context(pool_context)
                 credentials_directory = pool.directory / ADMIN_DIRECTORY_NAME
-            credentials = load_credentials(credentials_directory)
+            credentials = await ensure_pool_founded(credentials_directory, ClientOptions(START_TIMEOUT_S))
             history_file = stack.enter_context((directory / HISTORY_FILE_NAME).open("wb"))
             tasks = asyncio.TaskGroup()
             simulation = Simulation(workload, credentials, pool, history_file, report_progress, tasks)

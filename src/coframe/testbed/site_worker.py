@@ -17,8 +17,9 @@ import msgspec
 import structlog
 import uvloop
 
+from coframe.admin.founding import ensure_pool_founded
 from coframe.aggregation.assets import PoolAssets
-from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.credentials import Credentials
 from coframe.client.link import Link
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.pool_cache import PoolCache
@@ -229,7 +230,7 @@ class SiteWorker:
 
 async def run_worker(spec: WorkerSpec) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(ANSWER_THREAD_COUNT))
-    administrator = load_credentials(Path(spec.credentials_directory))
+    administrator = await ensure_pool_founded(Path(spec.credentials_directory), ClientOptions(retry_timeout_s=None))
     token = derive_barrier_token(administrator.key, spec.workload)
     async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as tasks:
         barrier = BarrierClient(session, spec.barrier_url, token, spec.name)

@@ -61,7 +61,7 @@ def failing_node(tmp_path, monkeypatch):
         has_duplicate=False,
         poll_nodes=poll_nodes,
         adopt_node_set=lambda _: False,
-        describe_certificate_problem=lambda: None,
+        describe_identity_problem=lambda: None,
     )
     for module in (member_module, cluster_lock):
         monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=read_clock))

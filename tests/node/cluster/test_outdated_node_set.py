@@ -46,7 +46,7 @@ async def test_replica_sends_the_node_set_to_an_outdated_node(pool_path, monkeyp
         return send_node_set.called
 
     await run_until_first(MetadataReplica(state, False).run(), wait_until(has_sent_node_set))
-    assert {call.args[1:] for call in send_node_set.call_args_list} == {(state.node_set.nodes[1], state.node_set)}
+    assert {call.args[1:3] for call in send_node_set.call_args_list} == {(state.node_set.nodes[1], state.node_set)}
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,8 @@ RESTORED_RECORDS = InitialRecords({"saved": "old"}, "saved")
 def convert_to_earlier_release(directory: NodeDirectory, is_restored: bool = True) -> NodeDirectory:
     """Add the files of an earlier release's `pool init` or `pool restore`, and remove those that it never wrote."""
     delete_owner_files(directory.path)
-    directory.initial_records_path.unlink(missing_ok=True)
+    for path in (directory.initial_records_path, directory.founding_nonce_path):
+        path.unlink(missing_ok=True)
     directory.save_pool_record(replace(directory.load_pool_record(), requires_owners=UNSET))
     (directory.path / "first-start").touch()
     if is_restored:

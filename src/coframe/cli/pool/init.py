@@ -8,7 +8,7 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
-from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
+from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, write_pool_directory
 from coframe.admin.ports import is_local
 from coframe.admin.root_key import check_regions
 from coframe.cli.addresses import choose_listen_hosts, parse_hosts
@@ -69,9 +69,9 @@ def initialize_pool(
     with show_stages() as on_progress:
         definition = build_definition(plan, on_progress)
     options = choose_listen_hosts(plan.node, addresses)
-    identity = create_pool(
+    identity = write_pool_directory(
         directory, definition, plan.get_node_count(), plan.tls, addresses, options, regions=plan.regions
-    ).identity
+    )
     estimate = estimate_storage(plan, definition.config, directory)
     admin_directory = directory / ADMIN_DIRECTORY_NAME
     if shortening := describe_shortening(definition.config):
@@ -83,10 +83,10 @@ def initialize_pool(
             f"Mount the archive, and then create this directory once, as the nodes' user: mkdir {path}", err=True
         )
     if as_json:
-        summary = {"pool": identity.pool_id, "node_urls": identity.node_urls, "credentials": admin_directory}
-        print_json(summary | {"storage": estimate})
+        summary = {"pool": None, "root_fingerprint": identity.pool_id, "node_urls": identity.node_urls}
+        print_json(summary | {"credentials": admin_directory, "storage": estimate})
         return
-    click.echo(f"Created pool {identity.pool_id} in {directory}, served at {', '.join(identity.node_urls)}.")
+    click.echo(f"Created a pool in {directory}, served at {', '.join(identity.node_urls)}.")
     click.echo(describe_estimate(estimate))
     if is_local(addresses):
         click.echo(f"Start it:      coframe cluster up {shlex.quote(str(directory))}")

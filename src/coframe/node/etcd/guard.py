@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 from msgspec import UNSET, UnsetType
 
 from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, LogPosition
-from coframe.protocol.encoding import Count, Message
+from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.nodes import NodeSet
 
 MemberState = Literal["waiting", "joining", "running"]
@@ -34,6 +34,7 @@ class MemberStatus(Message, frozen=True):
     # Of a member that runs, or that this supervisor has stopped with no later change of the voters in its log.
     voters: VoterView | UnsetType = UNSET
     node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
+    pool_id: Digest | UnsetType = UNSET  # Two pools from copies of the same directories have the same certificates.
     repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
     version: Literal[1] = 1
 

@@ -248,7 +248,8 @@ class LogStore:
         delete_database(self._directory.database_path)
 
     def delete_initial_records(self) -> None:
-        self._directory.initial_records_path.unlink(missing_ok=True)
+        for path in (self._directory.founding_nonce_path, self._directory.initial_records_path):
+            path.unlink(missing_ok=True)
 
     def delete_etcd_logs(self) -> None:
         for path in (self._previous_path, self._current_path):

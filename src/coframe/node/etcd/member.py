@@ -191,9 +191,11 @@ class EtcdMember:
     async def _wait_for_action(self) -> tuple[Action, Statuses]:
         started_at, previous_reason = time.monotonic(), None
         while True:
+            if self._best_log is None and self._directory.initial_records_path.exists():
+                await self._start_waiting()  # The administrator has founded the pool.
             statuses = await self._state.poll_nodes()
             action, reason = choose_action(self._settings.node_index, self._state.node_set, statuses)
-            problem = self._state.describe_certificate_problem() if action is Action.WAIT else None
+            problem = self._state.describe_identity_problem() if action is Action.WAIT else None
             if self._state.has_duplicate:
                 action, problem = Action.WAIT, DUPLICATE_NODE_MESSAGE
             if action is Action.REJOIN and time.monotonic() < self._next_rejoin_at:

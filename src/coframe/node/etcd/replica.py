@@ -97,7 +97,12 @@ class MetadataReplica:
         while True:
             try:
                 async with serve_supervisor_api(
-                    self._directory, state.settings, gateway, state.build_status, state.adopt_node_set, own_calls
+                    self._directory,
+                    state.settings,
+                    gateway,
+                    state.build_status,
+                    state.adopt_announced_node_set,
+                    own_calls,
                 ):
                     await asyncio.Event().wait()
             except OSError:
@@ -126,7 +131,7 @@ class MetadataReplica:
                 advice = "the pool is about to add this node"
             else:
                 advice = "no node has the address in node.toml; if the pool has removed it, stop it and erase its keys"
-            if previous_advice != (previous_advice := state.describe_certificate_problem() or advice):
+            if previous_advice != (previous_advice := state.describe_identity_problem() or advice):
                 log.warning("node_not_in_pool", advice=previous_advice)
             await state.fetch_statuses(state.node_set.target)
             await state.poll_nodes()
@@ -173,6 +178,9 @@ class MetadataReplica:
                 return
             if await self._prepare_database():
                 break
+            if self._directory.founding_nonce_path.exists():
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
             if self._get_backend() == "sqlite" and len(state.node_set.target) == 1:
                 # An empty database would reissue revision numbers.
                 raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")

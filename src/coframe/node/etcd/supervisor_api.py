@@ -42,7 +42,7 @@ async def serve_supervisor_api(
     settings: NodeSettings,
     gateway: EtcdGateway,
     get_status: Callable[[], MemberStatus],
-    adopt_node_set: Callable[[NodeSet], object],
+    adopt_node_set: Callable[[NodeSet, str | None], object],
     own_calls: OwnCalls,
 ) -> AsyncIterator[None]:
     """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
@@ -52,7 +52,7 @@ async def serve_supervisor_api(
         return web.Response(body=encode_message(get_status()), content_type="application/json", headers=headers)
 
     async def handle_node_set(request: web.Request) -> web.Response:
-        adopt_node_set(decode_message(await request.read(), NodeSet))
+        adopt_node_set(decode_message(await request.read(), NodeSet), request.query.get("pool"))
         return web.Response(status=204)
 
     async def forward_call(request: web.Request) -> web.Response:
@@ -102,9 +102,11 @@ async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddr
     return list(await asyncio.gather(*map(fetch_reply, range(len(nodes)), nodes)))
 
 
-async def send_node_set(session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet) -> None:
+async def send_node_set(
+    session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet, pool_id: str | None
+) -> None:
     """Try once, and ignore any failure."""
-    url = node.supervisor_url + NODE_SET_PATH
+    url = f"{node.supervisor_url}{NODE_SET_PATH}?pool={pool_id or ''}"
     with suppress(*CONNECTION_ERRORS):
         async with asyncio.timeout(STATUS_TIMEOUT_S), session.put(url, data=encode_message(node_set)):
             pass

@@ -15,6 +15,7 @@ from coframe.node.certificates import append_advice, describe_invalid_certificat
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_api import OtherNodeError, fetch_replies, send_node_set
+from coframe.node.keys.key_files import read_trust_chain
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
@@ -48,7 +49,22 @@ class SupervisorState:
         self.has_served = False  # The store has served since this process started.
         self.start_id = secrets.token_hex(16)
         self._session = session
+        self._pool_id: str | None = None
+        self._foreign_indices: list[int] = []
         self._peer_certificate_problem: str | None = None
+
+    def get_pool_id(self) -> str | None:
+        """Return None until the node has a trust chain. It then joins whichever pool the other nodes serve."""
+        if self._pool_id is None and (chain := read_trust_chain(self.directory)) is not None:
+            self._pool_id = chain.pool_id
+        return self._pool_id
+
+    def is_other_pool(self, pool_id: str | UnsetType | None) -> bool:
+        return bool(pool_id) and self.get_pool_id() not in (None, pool_id)
+
+    def adopt_announced_node_set(self, node_set: NodeSet, pool_id: str | None) -> None:
+        if not self.is_other_pool(pool_id):
+            self.adopt_node_set(node_set)
 
     def adopt_node_set(self, node_set: NodeSet | None) -> bool:
         """Durably switch to ``node_set`` if it is newer, and return whether it is."""
@@ -69,9 +85,10 @@ class SupervisorState:
         return True
 
     def build_status(self) -> MemberStatus:
+        status = replace(self.member, pool_id=self.get_pool_id() or UNSET)
         if self.node_set.generation == 0:
-            return self.member
-        return replace(self.member, node_set=self.node_set, repaired_generation=self._read_repaired_generation())
+            return status
+        return replace(status, node_set=self.node_set, repaired_generation=self._read_repaired_generation())
 
     def _read_repaired_generation(self) -> int | UnsetType:
         """Maintenance renews its report every second, for as long as it holds."""
@@ -87,7 +104,13 @@ class SupervisorState:
         """Return the statuses of ``nodes``, and adopt the newest node set among them."""
         statuses: list[MemberStatus | None] = []
         replies, self._peer_certificate_problem = await fetch_replies(self._session, nodes), None
+        self._foreign_indices = []
         for index, reply in enumerate(replies):
+            status = reply.status if isinstance(reply, OtherNodeError) else reply
+            if isinstance(status, MemberStatus) and self.is_other_pool(status.pool_id):
+                self._foreign_indices.append(index)
+                statuses.append(None)
+                continue
             if isinstance(reply, aiohttp.ClientConnectorCertificateError):
                 self._peer_certificate_problem = f"node {index}'s certificate is invalid: {reply.certificate_error}"
             elif isinstance(reply, MemberStatus):
@@ -117,7 +140,7 @@ class SupervisorState:
         """Keep telling node 0. Restored from the time when it was the only node, it would ask no other."""
         while True:
             await self.changes.wait_until(lambda: self.node_set.generation and self.settings.node_index)
-            await send_node_set(self._session, self.node_set.nodes[0], self.node_set)
+            await send_node_set(self._session, self.node_set.nodes[0], self.node_set, self.get_pool_id())
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
 
     async def update_outdated_nodes(self) -> None:
@@ -131,7 +154,7 @@ class SupervisorState:
         # Not ``fetch_statuses``: a node with a quorum must adopt no node set from these replies.
         for node, reply in zip(node_set.nodes, await fetch_replies(self._session, node_set.nodes), strict=True):
             if isinstance(reply, MemberStatus) and not reply.has_quorum and reply.generation < node_set.generation:
-                await send_node_set(self._session, node, node_set)
+                await send_node_set(self._session, node, node_set, self.get_pool_id())
 
     async def monitor_node_generations(self) -> None:
         """Separate from ``announce_node_set``, which a node that times out must not delay."""
@@ -140,8 +163,10 @@ class SupervisorState:
             await asyncio.sleep(GENERATION_POLL_INTERVAL_S)
             await self.update_outdated_nodes()
 
-    def describe_certificate_problem(self) -> str | None:
-        """Return why a certificate kept the last poll from reaching a node, if one did."""
+    def describe_identity_problem(self) -> str | None:
+        """Return why a certificate or a pool ID kept the last poll from reaching a node, if one did."""
+        if self._foreign_indices:
+            return f"nodes {self._foreign_indices} belong to another pool than {self._pool_id}; replace them"
         own_paths = (self.directory.node_key_pair_path, self.directory.node_ca_path)
         problem = describe_invalid_certificate(own_paths) or self._peer_certificate_problem
         return problem and f"{append_advice(problem)}; `--trust-disk` does not help"

@@ -13,13 +13,14 @@ from typing import NoReturn
 import structlog
 
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, stop_process
-from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.certificates import describe_certificate_warning
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.pool_founding import serve_founding
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files
 from coframe.node.startup import prepare_node_directory
@@ -34,6 +35,7 @@ from coframe.node.workers.worker import (
     LOG_LEVEL_VARIABLE,
     ROLE_CHANGE_VARIABLE,
     WORKER_NODE_VARIABLE,
+    Main,
     configure_process,
     run_until_signal,
 )
@@ -142,7 +144,7 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
 
     async def release_workers(may_serve: asyncio.Event, is_serving: bool) -> None:
         if is_serving:
-            await replica.wait_until_ready()
+            await run_until_first(replica.wait_until_ready(), serve_founding(state.directory, settings))
             log.info("node_serving", api_url=settings.get_api_url(settings.node_index))
         may_serve.set()
         await asyncio.Event().wait()
@@ -182,8 +184,8 @@ async def supervise_node(
         )
 
 
-def run_node(node_directory: Path, trust_disk: bool = False) -> None:
-    """Run a node until SIGTERM or SIGINT."""
+def run_node(node_directory: Path, trust_disk: bool = False, found_pool: Main | None = None) -> None:
+    """Run a node until SIGTERM or SIGINT. ``found_pool`` runs beside a node that waits for its founding."""
     directory = NodeDirectory(node_directory.absolute())
     settings = load_settings(directory.path)
     configure_process(settings.log_level, node=str(settings.node_index), process="supervisor")
@@ -194,4 +196,10 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     with lock_node_directory(directory):
         prepare_node_directory(directory, settings.node_index)
         settings = load_settings(directory.path)  # That may have set an old node set aside.
-        asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, worker_commands, trust_disk)))
+
+        async def run_tasks() -> None:
+            if found_pool is not None and directory.founding_nonce_path.exists():
+                start_task(found_pool())
+            await supervise_node(directory, settings, worker_commands, trust_disk)
+
+        asyncio.run(run_until_signal(run_tasks))
