@@ -11,7 +11,7 @@ from coframe.client.log_file import LogFile
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Role
-from coframe.protocol.pool_log import RecoveryNeeds, get_acknowledged_index, has_promised
+from coframe.protocol.pool_log import RecoveryNeeds, apply_update, get_acknowledged_index, has_promised
 from coframe.protocol.signatures import SigningKey
 from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.status import read_status
@@ -248,3 +248,16 @@ async def test_log_that_replaces_a_final_entry_is_evidence(pool, create_site, tm
     (evidence,) = load_evidence(tmp_path).values()
     assert evidence.violation == Violation.FORK
     assert [signed.message for signed in evidence.log_heads] == [stored.head.message, pool.log.build_head()]
+
+
+def test_promise_of_another_process_is_kept(pool, tmp_path):
+    def store_update(file, known):
+        return file.update_log(known, lambda log: apply_update(log, source.build_update(log.build_report())))
+
+    first, second, source = LogFile(tmp_path, Role.SITE), LogFile(tmp_path, Role.SITE), pool.log
+    known, epoch = store_update(first, first.read_log()), source.epoch
+    source.begin_recovery()
+    promised = store_update(second, second.read_log())
+    source.epoch = epoch  # The superseded run continues.
+    source.finish_recovery()
+    assert store_update(first, known) == first.read_log() == promised

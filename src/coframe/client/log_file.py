@@ -1,6 +1,7 @@
 """The file in which a witness keeps the pool log and its promise."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -22,6 +23,7 @@ class LogFile:
     def __init__(self, directory: Path, role: Role, is_expected: bool = False) -> None:
         self.path = directory / LOG_FILE_NAMES[role]
         self._is_expected = is_expected
+        self._written: tuple[tuple[int, int, int], WitnessLog] | None = None  # Saves decoding an unchanged file.
 
     def read_log(self) -> WitnessLog:
         """A witness that has lost its log may have acknowledged any entry, so it abstains until it has a log again."""
@@ -39,9 +41,16 @@ class LogFile:
     def update_log(self, known: WitnessLog, change: Callable[[WitnessLog], WitnessLog]) -> WitnessLog:
         """Apply ``change`` to the stored log, or to ``known`` if that is lost. Return the result once it is durable."""
         with lock_file(self.path.with_suffix(".lock")):
-            try:
-                stored = read_record(self.path, WitnessLog)
-            except (FileNotFoundError, CorruptFileError):
-                stored = known
+            stored = known
+            with suppress(FileNotFoundError, CorruptFileError):
+                if self._written is not None and self._written[0] == self._read_version():
+                    stored = self._written[1]
+                else:
+                    stored = read_record(self.path, WitnessLog)
             write_record(self.path, updated := change(stored))
+            self._written = self._read_version(), updated
         return updated
+
+    def _read_version(self) -> tuple[int, int, int]:
+        status = self.path.stat()
+        return status.st_ino, status.st_mtime_ns, status.st_size
