@@ -10,6 +10,7 @@ import subprocess
 import sys
 from urllib.parse import urlsplit
 
+import h5py
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -150,3 +151,24 @@ async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_
     assert bytes_before > 2 * payload_size
     assert proxy.forwarded_bytes - bytes_before < 20_000
     server.close()
+
+
+async def test_join_refuses_two_cameras_and_status_prints_the_accepting_line(administrator, tmp_path, logs_path):
+    (data := tmp_path / "logs").mkdir()
+    for name in ("side", "wrist"):
+        with h5py.File(shutil.copy(logs_path, data / f"{name}.hdf5"), "a") as file:
+            for episode in file["data"].values():
+                episode.move("obs/front_image", f"obs/{name}_image")
+            file["data/demo_0/actions"][-2:] = 0  # As unwritten rows are.
+    await run_command("pool", "enroll", "dock", "-c", tmp_path / "pool" / "admin", "--output-directory", tmp_path / "i")
+    arguments = "site", "join", *(tmp_path / "i").iterdir(), "-d", (directory := tmp_path / "site"), "--data", data
+    with pytest.raises(CoframeError, match="Set `camera` to one of them"):
+        await run_command(*arguments)
+    result = await asyncio.to_thread(CliRunner().invoke, ROOT_GROUP, [*map(str, arguments), "--camera", "side_image"])
+    assert "Inputs: camera side_image; action actions" in result.stdout
+    line = 'assume = ["zero_rows_are_recorded"]'
+    for output in (result.stderr, await run_command("site", "status", "-d", directory)):
+        assert line in output and "wrist.hdf5 has no camera named 'side_image'" in output
+    (path := directory / "site.toml").write_text(path.read_text().replace("[logs]", f"[logs]\n{line}"))
+    assert "logs.assume: [] ->" in await run_command("site", "apply", "-d", directory)
+    assert line not in await run_command("site", "status", "-d", directory)

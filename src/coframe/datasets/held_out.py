@@ -53,7 +53,6 @@ class Assignment(NamedTuple):
 class _StoredKeys(NamedTuple):
     training: EpisodeKeys
     held_out: EpisodeKeys
-    provisional: EpisodeKeys  # See `_group_provisional_copies`.
     contents: EpisodeKeys  # A row for each version that was read: its key, its content key and the keys of its actions.
     is_legacy: bool  # Release 0.3.0 stored the file.
     anchors: Anchors = NO_ANCHORS  # Sorted. Their keys are in `training` or `held_out`.
@@ -80,20 +79,6 @@ def _assign_bag_parts(
     is_part = is_unrecognized & (paths != "")
     is_held_out |= is_part & np.isin(paths, paths[is_held_out])
     is_new &= ~(is_part & np.isin(paths, paths[has_side]))
-
-
-def _group_provisional_copies(
-    content_keys: EpisodeKeys, action_keys: Sequence[EpisodeKeys], provisional: EpisodeKeys, training_keys: EpisodeKeys
-) -> EpisodeKeys:
-    """Return `content_keys`, but one key for all episodes that have the actions of a provisionally held-out one.
-
-    Each row of `provisional` has such an episode's group key, followed by its `action_keys`.
-    """
-    group_keys = content_keys.copy()
-    for keys, stored_keys in zip(action_keys, provisional.T[1:], strict=True):
-        for group_key, key in np.stack([provisional[:, 0], stored_keys], 1)[~np.isin(stored_keys, training_keys)]:
-            group_keys[np.isin(content_keys, content_keys[keys == key])] = group_key
-    return group_keys
 
 
 def _look_up_contents(version_keys: EpisodeKeys, contents: EpisodeKeys) -> EpisodeKeys:
@@ -192,7 +177,7 @@ class HeldOutSplit:
         `reading_key` identifies the options and the reader, on which the keys of an episode's content depend.
         """
         with lock_file(self._path.with_suffix(".lock")):  # The daemon and a command may both find new episodes.
-            training_keys, held_out_keys, provisional, contents, is_legacy, *_ = stored = self._load_keys()
+            training_keys, held_out_keys, contents, is_legacy, *_ = stored = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
 
@@ -282,16 +267,9 @@ class HeldOutSplit:
             first_ids[is_new] = np.fromiter(map(derive_first_part_id, episodes[is_new]), np.uint64)
             is_new_part = (first_ids != ids) & ~np.isin(combine_keys("id as read", first_ids, reading_key), stored_keys)
             assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
-            # An episode that grew and was renamed keeps only its start. Others can share that, so it decides once.
-            start_keys = _replace_scripted_keys(combine_keys("growing start", content["start"], b""), content_keys)
-            used_starts = combine_keys("used start", start_keys, b"")
-            is_grown = is_new & (np.isin(start_keys, training_keys) != np.isin(start_keys, held_out_keys))
-            is_grown &= ~np.isin(used_starts, stored_keys)
-            assign_sides(False, is_grown & np.isin(start_keys, held_out_keys))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
             for keys in action_keys:
                 hold_out_copies(keys)
-            look_up_sides(start_keys, is_grown)
             is_training = is_assigned & ~is_new & ~is_held_out
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
@@ -300,8 +278,7 @@ class HeldOutSplit:
             read_contents = np.stack([read_version_keys, content_keys, *action_keys], 1)[is_read]
             contents = np.concatenate([read_contents, contents[~np.isin(contents[:, 0], read_contents[:, 0])]])
             content_keys, *shared_keys = _look_up_contents(read_version_keys, contents)
-            group_keys = _group_provisional_copies(content_keys, action_keys, provisional, training_keys)
-            copies = _Copies(group_keys, _merge_groups([group_keys, *shared_keys]))
+            copies = _Copies(content_keys, _merge_groups([content_keys, *shared_keys]))
             # An episode with the actions of a training episode, also of a deleted one, can be its copy.
             training_actions = contents[np.isin(contents[:, 1], training_keys), 2:]
             is_training_copy = is_training | np.isin(shared_keys, training_actions).any(axis=0)
@@ -313,7 +290,6 @@ class HeldOutSplit:
                     read_version_keys,
                     content_keys,
                     matched_starts,
-                    np.where(is_grown, used_starts, start_keys),
                     *action_keys,
                     *named_keys,
                     ids,
@@ -335,7 +311,6 @@ class HeldOutSplit:
                 "bag_anchors": merge_anchors(np.concatenate([kept_anchors, anchors])),
                 "short_episodes": np.unique(np.vstack([stored.short_episodes[~is_continued], short_episodes]), axis=0),
                 "ambiguous": np.union1d(stored.ambiguous, content["prefix"][is_ambiguous]),
-                "provisional": np.stack([group_keys, *action_keys], 1)[is_held_out & is_new & is_provisional],
                 "contents": contents,
                 "key_version": np.array([_KEY_VERSION]),
             }
@@ -391,16 +366,14 @@ class HeldOutSplit:
         is_held_out[is_candidate & np.isin(groups, groups[chosen])] = True
 
     def _load_keys(self) -> _StoredKeys:
-        no_provisional, no_contents = (np.empty((0, size + _ACTION_KEY_COUNT), np.uint64) for size in (1, 2))
+        no_contents = np.empty((0, 2 + _ACTION_KEY_COUNT), np.uint64)
         if not self._path.exists():
-            return _StoredKeys(np.empty(0, np.uint64), np.empty(0, np.uint64), no_provisional, no_contents, False)
+            return _StoredKeys(np.empty(0, np.uint64), np.empty(0, np.uint64), no_contents, False)
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
-            provisional, contents = sides.get("provisional", no_provisional), sides.get("contents", no_contents)
-            # Release 0.4.0 stored no key of the rounded actions.
-            provisional = np.pad(provisional, [(0, 0), (0, no_provisional.shape[1] - provisional.shape[1])], "edge")
+            contents = sides.get("contents", no_contents)  # Release 0.4.0 stored no key of the rounded actions.
             contents = np.pad(contents, [(0, 0), (0, no_contents.shape[1] - contents.shape[1])], "edge")
-            keys = _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
+            keys = _StoredKeys(sides["training"], sides["held_out"], contents, "key_version" not in sides)
             return keys._replace(
                 anchors=sides.get("bag_anchors", keys.anchors),
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
