@@ -119,15 +119,15 @@ def list_node_keys(pool: str, chain: Json | None) -> set[str]:
 
 def read_node_signer(node_directory: Path) -> tuple[str, Json]:
     """Return the seed of the node's key, and the fields that name it in a signature."""
-    seed = json.loads((node_directory / "keys/node-key.json").read_bytes())["content"]["seeds"][0]
-    chain = json.loads((node_directory / "keys/trust.json").read_bytes())["content"]
+    seed = json.loads((node_directory / "signing/key.json").read_bytes())["content"]["seeds"][0]
+    chain = json.loads((node_directory / "signing/trust.json").read_bytes())["content"]
     public_key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(seed)).public_key().public_bytes_raw().hex()
     return seed, {"signer": public_key, "trust_version": [len(chain["roots"]), chain["key_set"]["message"]["number"]]}
 
 
 def read_data_keys(node_directory: Path) -> list[str]:
     seed, fields = read_node_signer(node_directory)
-    key_set = json.loads((node_directory / "keys/trust.json").read_bytes())["content"]["key_set"]["message"]
+    key_set = json.loads((node_directory / "signing/trust.json").read_bytes())["content"]["key_set"]["message"]
     key = X25519PrivateKey.from_private_bytes(bytes.fromhex(derive_from_digests("encryption key", seed)))
     suite = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.CHACHA20_POLY1305)
     sealed = base64.b64decode(key_set["sealed_secrets"][fields["signer"]])

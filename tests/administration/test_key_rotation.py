@@ -73,6 +73,10 @@ async def pool(request: pytest.FixtureRequest, tmp_path: Path) -> AsyncIterator[
         yield pool
 
 
+def copy_keys(node_path: Path, path: Path) -> Path:
+    return shutil.copytree(node_path, path, ignore=shutil.ignore_patterns("data", "*.sock:0"))
+
+
 def list_node_keys(summary: dict) -> list[str | None]:
     return [node["public_key"] for node in summary["nodes"]]
 
@@ -100,8 +104,7 @@ async def test_every_key_rotates_under_load_without_a_missed_round(pool: KeyPool
     await pool.run_round(1)
     await pool.run_command("export", tmp_path / "old-bundle")
     await pool.run_command("backup", tmp_path / "backup")
-    stolen_path = shutil.copytree(pool.directory / "node-1/keys", tmp_path / "stolen/keys").parent
-    shutil.copy(pool.directory / "node-1/node.toml", stolen_path)
+    stolen_path = copy_keys(pool.directory / "node-1", tmp_path / "stolen")
     before = await pool.run_json_command("keys")
     # A round would wait for the offline site until its deadline.
     await pool.sites.pop("o").__aexit__(None, None, None)
@@ -241,7 +244,7 @@ async def test_node_changes_certify_and_revoke_keys(pool: KeyPool, tmp_path: Pat
         await pool.run_command("add-node", pool.directory, "--region", "north")
     await pool.run_command("add-node", pool.directory, "--region", "north", "--region", "south")
     for index in (1, 2):
-        assert not (pool.directory / f"node-{index}/keys/node-key.json").exists()
+        assert not (pool.directory / f"node-{index}/signing").exists()
         pool.cluster.start_node(index)
     await pool.run_command("nodes", "--wait")
     pool.cluster.refresh_settings()
@@ -262,8 +265,7 @@ async def test_node_changes_certify_and_revoke_keys(pool: KeyPool, tmp_path: Pat
     assert await pool.fetch_signer(2) == list_node_keys(await pool.run_json_command("keys"))[2]
     assert await list_regions() == ["node-0", "north", "south"]
 
-    removed_path = shutil.copytree(pool.directory / "node-1/keys", tmp_path / "removed/keys").parent
-    shutil.copy(pool.directory / "node-1/node.toml", removed_path)
+    removed_path = copy_keys(pool.directory / "node-1", tmp_path / "removed")
     await pool.run_command("remove-node", pool.directory, "--wait")
     await check_stolen_disk(pool, removed_path, "a")
     assert (await pool.run_round(3))[0].revision == 3

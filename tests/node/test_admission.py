@@ -184,7 +184,7 @@ async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
 
         second_record = await pool.open_round()
         assert second_record.secret_hash != record.secret_hash
-        assert (await site.submit_payload(commitment, PAYLOAD)).receipt == statuses[0].receipt
+        assert (await site.submit_payload(commitment, PAYLOAD)).receipt.message == statuses[0].receipt.message
         with expect_refusal(Reason.CONFLICTING_COMMITMENT):
             await site.send_commitment(build_commitment(site, record, PAYLOAD))
 

@@ -69,7 +69,7 @@ async def test_site_continues_after_a_proxy_has_dropped_its_idle_connection(tmp_
             assert receipt is not None
             assert any(exchange.error for exchange in exchanges)
             expire_connections()
-            assert (await client.get_submission(1)).receipt == receipt
+            assert (await client.get_submission(1)).receipt.message == receipt.message
 
 
 async def test_downloads_and_uploads_continue_while_the_aggregating_process_is_stopped(tmp_path):

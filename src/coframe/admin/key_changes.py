@@ -13,6 +13,7 @@ import msgspec
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, open_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.transport import PoolClient
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import (
     FIRST_ROOT_PATH,
@@ -27,7 +28,7 @@ from coframe.protocol.key_changes import (
 )
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, merge_signatures
-from coframe.protocol.trust import TRUST_PATH, RootStatement, TrustChain
+from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, RootStatement, TrustChain
 
 OFFER_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 0.05
@@ -61,6 +62,15 @@ async def _sign_first_root(client: PoolClient, root: RootStatement) -> Signed[Ro
     return await client.request("POST", FIRST_ROOT_PATH, Signed[RootStatement], root)
 
 
+def _check_chain_limits(chain: TrustChain) -> None:
+    """Every later command would send a stored chain that the nodes refuse, and fail."""
+    if (size := len(encode_message(chain))) > MAX_CHAIN_SIZE or len(chain.roots) > MAX_ROOT_COUNT:
+        raise CoframeError(
+            f"the trust chain would have {size:,} bytes and {len(chain.roots)} roots, so no key was changed; the "
+            f"limits are {MAX_CHAIN_SIZE:,} bytes and {MAX_ROOT_COUNT} roots"
+        )
+
+
 class RootSession:
     """``chain`` is the pool's, and the root key's file has it too."""
 
@@ -78,6 +88,7 @@ class RootSession:
         }
         change = replace(change, revoked_offers=revoked_offers, is_recovering=self.status.is_recovering)
         chain = build_next_chain(self.chain, self.root_keys, change, next_keys)
+        _check_chain_limits(chain)
         seeds = (self.root_keys.seed, next_keys.seed) if next_keys else (self.root_keys.seed,)
         self._file.save_record(RootKeyRecord(seeds, chain))
         await self._client.request("PUT", TRUST_PATH, object, chain)

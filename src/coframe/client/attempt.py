@@ -60,7 +60,7 @@ class ClientState:
     def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
         self.credentials = credentials
         self.options = options
-        self.monitor = options.monitor or NodeMonitor(credentials.identity, options.proxy, options.no_proxy)
+        self.monitor = options.monitor or NodeMonitor(credentials.current_identity, options.proxy, options.no_proxy)
         self.node_release: str | None = None  # As the latest reply reports it.
         self.idle_timeout_s = MAX_IDLE_S
         self._session: aiohttp.ClientSession | None = None

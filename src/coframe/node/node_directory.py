@@ -77,17 +77,21 @@ class NodeDirectory:
         return self.keys_directory / "secrets.json"
 
     @property
+    def signing_directory(self) -> Path:
+        """The node writes it. It is not in ``keys_directory``, which an operator replaces to renew certificates."""
+        return self.path / "signing"
+
+    @property
     def node_key_path(self) -> Path:
-        """The node writes it, so no copy of the directory that the administrator has made contains it."""
-        return self.keys_directory / "node-key.json"
+        return self.signing_directory / "key.json"
 
     @property
     def node_key_copy_path(self) -> Path:
-        return self.keys_directory / "node-key.copy.json"
+        return self.signing_directory / "key-copy.json"
 
     @property
     def trust_chain_path(self) -> Path:
-        return self.keys_directory / "trust.json"
+        return self.signing_directory / "trust.json"
 
     @property
     def api_key_pair_path(self) -> Path:

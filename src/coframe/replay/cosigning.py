@@ -89,7 +89,7 @@ async def check_cosignature(
             if client is None or not await client.list_results(round_number, 1):
                 raise IntegrityError(f"it is for round {round_number}, but the history ends before that round")
             check_chain(later := await fetch_history(client, round_number, round_number))
-            if later.revisions[: len(revisions)] != revisions:
+            if [item.message for item in later.revisions[: len(revisions)]] != [item.message for item in revisions]:
                 raise IntegrityError(f"the chain of round {round_number} does not extend the replayed chain")
             revisions = later.revisions
         # A restore can open skipped rounds again. If one has published since, the auditor has not checked it.

@@ -121,8 +121,8 @@ def _check_durability(observed: RoundObservations, report: RoundReport, state: F
         if len(site.receipts) > 1:
             yield f"{name} holds {len(site.receipts)} different receipts, expected 1"
         for receipt in site.receipts:
-            if (submission := submissions.get(receipt.message.commitment_hash)) is None:
-                yield f"{name} has a receipt for commitment {receipt.message.commitment_hash}, which the report omits"
+            if (submission := submissions.get(receipt.commitment_hash)) is None:
+                yield f"{name} has a receipt for commitment {receipt.commitment_hash}, which the report omits"
             elif state.read_blob is not None and submission.commitment.message.payload in exported:
                 try:
                     state.read_blob(submission.commitment.message.payload)

@@ -48,7 +48,7 @@ class SiteRound:
 
     commitments: dict[str, Commitment] = field(default_factory=dict)  # By hash.
     refusals: dict[str | None, tuple[Reason, float]] = field(default_factory=dict)  # Key None: of an upload.
-    receipts: dict[Signed[Receipt], float] = field(default_factory=dict)
+    receipts: dict[Receipt, float] = field(default_factory=dict)
     verdicts: set[Verdict] = field(default_factory=set)
     challenges: defaultdict[int, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))  # Seed to time.
     answers_sent_s: dict[int, float] = field(default_factory=dict)
@@ -178,7 +178,7 @@ def _add_write(site: SiteRound, event: RequestEnded, target: re.Match[str], repl
 
 def _add_status(site: SiteRound, time_s: float, status: SubmissionStatus) -> None:
     if status.receipt is not None:
-        _keep_earliest(site.receipts, status.receipt, time_s)
+        _keep_earliest(site.receipts, status.receipt.message, time_s)
     if status.challenge is not None:
         _keep_earliest(site.challenges[status.challenge.exchange_index], status.challenge.seed, time_s)
     if status.verdict is not None:

@@ -94,4 +94,4 @@ async def test_a_site_that_was_stopped_during_a_growth_survives_the_loss_of_node
             path.write_text(json.dumps(content, indent=2))
         options = ClientOptions() if is_edited else ClientOptions(retry_timeout_s=0)
         async with PoolClient(load_credentials(directory), options) as client:
-            assert await client.get_head() == head
+            assert (await client.get_head()).message == head.message

@@ -157,6 +157,7 @@ async def test_node_0_never_serves_alone_again_from_its_old_files(pool_path):
                 path.rename(pool_path / "node-0")
                 cluster.start_node(0)
                 await wait_for_log(cluster, 0, '"has_quorum": true')
+                await cluster.wait_until_ready([0])  # It certifies the replacement's key.
                 await resizing.run_round()
             await resizing.check_replay()
 
@@ -180,6 +181,8 @@ async def test_a_site_follows_the_pool_to_new_addresses_of_all_nodes(pool_path):
             await wait_until(is_finished)
             node_set = (await node_changes.fetch_node_status(client)).node_set
             client.connection.set_node_urls(node_set.list_api_urls(tls=True))
+            cluster.refresh_settings()
+            await cluster.wait_until_ready([index])  # It certifies the replacement's key.
             await resizing.run_round()
         await resizing.check_replay()
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, write_pool_directory
 from coframe.admin.ports import is_local
-from coframe.admin.root_key import check_regions
+from coframe.admin.root_key import check_regions, get_root_key_path
 from coframe.cli.addresses import choose_listen_hosts, parse_hosts
 from coframe.cli.log_options import build_log_options
 from coframe.cli.logging_setup import configure_logging
@@ -92,4 +92,5 @@ def initialize_pool(
         click.echo(f"Start it:      coframe cluster up {shlex.quote(str(directory))}")
     else:
         click.echo(f"Copy each {directory / 'node-I'} to its machine, and start it there: coframe node run node-I")
+    click.echo(f"Once it runs, move {get_root_key_path(admin_directory)} offline. No other copy of it exists.")
     click.echo(f"Enroll a site: coframe pool enroll NAME --credentials {shlex.quote(str(admin_directory))}")

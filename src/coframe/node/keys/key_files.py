@@ -1,6 +1,6 @@
 """The private keys that a node generates, and its copy of the trust chain. Every process of the node updates them."""
 
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 
 import structlog
@@ -37,6 +37,12 @@ class LocalKeys:
     offer: KeyOffer | None
 
 
+def _lock_files(directory: NodeDirectory) -> AbstractContextManager[None]:
+    if not directory.signing_directory.is_dir():
+        create_directory(directory.signing_directory, PRIVATE_DIRECTORY_MODE)
+    return lock_file(directory.signing_directory)
+
+
 def _read_keys(directory: NodeDirectory) -> _StoredKeys | None:
     """Return None if the node has no key, or has lost it. It then offers a new one."""
     try:
@@ -54,8 +60,7 @@ def _write_keys(directory: NodeDirectory, stored: _StoredKeys) -> None:
 
 def ensure_node_key(directory: NodeDirectory) -> PublicKeys:
     """Return the node's newest key. The first call generates one."""
-    create_directory(directory.keys_directory, PRIVATE_DIRECTORY_MODE)
-    with lock_file(directory.keys_directory):
+    with _lock_files(directory):
         if (stored := _read_keys(directory)) is None or not stored.seeds:
             _write_keys(directory, stored := _StoredKeys((PrivateKeys.generate().seed,)))
     return PrivateKeys(stored.seeds[-1]).public_keys
@@ -68,7 +73,9 @@ def update_node_keys(
 
     A node whose key was revoked generates no other without a request, so no command certifies it by accident.
     """
-    with lock_file(directory.keys_directory):
+    if key_set is None and request_id is None:  # The nodes still share one key.
+        return LocalKeys(None, None)
+    with _lock_files(directory):
         stored = _read_keys(directory)
         keys = list(map(PrivateKeys, stored.seeds if stored else ()))
         answered_id = stored.request_id if stored else None
@@ -108,8 +115,7 @@ def read_trust_chain(directory: NodeDirectory) -> TrustChain | None:
 
 def save_trust_chain(directory: NodeDirectory, chain: TrustChain) -> None:
     """Keep the verified ``chain`` outside ``data/``, so that an old data directory undoes no revocation."""
-    create_directory(directory.keys_directory, PRIVATE_DIRECTORY_MODE)
-    with lock_file(directory.keys_directory):
+    with _lock_files(directory):
         if (stored := read_trust_chain(directory)) is None or stored.trust_version < chain.trust_version:
             write_record(directory.trust_chain_path, chain)
 
