@@ -85,7 +85,7 @@ async def test_interrupted_upload_outlives_its_node(start_cluster, node_count, f
 
 
 async def test_node_that_dies_during_a_stream_loses_one_segment(start_cluster, monkeypatch):
-    monkeypatch.setattr(ingest, "MIRROR_DELAY_S", 0)
+    monkeypatch.setattr(ingest, "MIRROR_DELAY_S", -1)
     monkeypatch.setattr(ingest, "READ_INTERVAL_S", 3600)
     cluster, sent_size = await start_cluster(3), 1_800_001
     expected = sent_size - BLOB.size // ingest.MIRRORED_SEGMENT_COUNT

@@ -28,11 +28,10 @@ from coframe.storage.blobs.stripes import allocate_stripe, get_stripe
 from coframe.storage.blobs.upload_scheduler import Permit
 
 READ_INTERVAL_S = 0.5  # After a pause of this length, what a sender has sent is stored and mirrored.
-# A stream is mirrored once the node has waited this long for its sender. A shorter one is cheaper to send again.
+# A stream is mirrored once it is this far behind FAST_SENDER_BYTES_PER_S. Any other is cheaper to send again.
 MIRROR_DELAY_S = 1.0
 MIRRORED_SEGMENT_COUNT = 32  # A node's death loses the segment that it receives, and those on their way to the mirror.
 MIN_SEGMENT_SIZE = 32 << 10
-MAX_MIRRORED_SEGMENT_SIZE = 1 << 20
 BUFFER_BUDGET_BYTES = 24 << 20  # Streams without a permit divide this between them.
 # A sender that is slower than these allow passes its permit on.
 SENDER_GRACE_S = 0.25
@@ -81,7 +80,7 @@ class _Sender:
     def choose_segment_size(self) -> int:
         size = STRIPE_SIZE if self.is_fast else BUFFER_BUDGET_BYTES // self._receiver.stream_count
         if self.needs_mirror:
-            size = min(size, self._blob.size // MIRRORED_SEGMENT_COUNT, MAX_MIRRORED_SEGMENT_SIZE)
+            size = min(size, self._blob.size // MIRRORED_SEGMENT_COUNT)
         return max(size, MIN_SEGMENT_SIZE) // MIN_SEGMENT_SIZE * MIN_SEGMENT_SIZE
 
     async def fill_buffer(self, buffer: memoryview) -> memoryview:
@@ -119,7 +118,8 @@ class _Sender:
         grace_s = SENDER_GRACE_BYTES / min_rate
         self.is_fast &= self._wait_s < SENDER_GRACE_S + grace_s + self._received_size / min_rate
         self.is_fast &= self._idle_s < READ_INTERVAL_S + grace_s
-        self.needs_mirror |= self._wait_s >= MIRROR_DELAY_S or self._idle_s >= READ_INTERVAL_S
+        lag_s = self._wait_s - self._received_size / FAST_SENDER_BYTES_PER_S
+        self.needs_mirror |= lag_s >= MIRROR_DELAY_S or self._idle_s >= READ_INTERVAL_S
 
 
 class _StripeHasher:
