@@ -16,11 +16,14 @@ from coframe.admin.root_key import RootKeyFile, get_root_key_path
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.data import EpisodeSource
+from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.trust import TRUST_PATH
+from coframe.replay.cosigning import check_cosignature
+from coframe.replay.pool_history import fetch_history
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
@@ -194,6 +197,35 @@ async def test_interrupted_rotations_can_be_repeated(pool: KeyPool, monkeypatch:
     assert (summary["root_number"], summary["key_set_number"]) == (3, 7)
     assert len(RootKeyFile(pool.root_key_path).record.seeds) == 1
     assert (await pool.run_round(1))[0].revision == 1
+
+
+async def test_cosignature_extends_a_history_that_another_key_signed(pool: KeyPool):
+    await pool.run_round(1)
+    history, key = await fetch_history(pool.administrator), pool.credentials.key
+    await pool.run_command("rotate-node-key")
+    await pool.run_round(2)
+    cosignature = Cosignature(history.pool, "admin", key.public_key, 2, 2, hash_message(pool.sites["a"].get_head()))
+    assert await check_cosignature(pool.administrator, history, key.sign_message(cosignature)) == cosignature
+
+
+async def test_restored_nodes_get_their_keys_from_the_offline_root(pool: KeyPool, tmp_path: Path):
+    await pool.run_round(1)
+    await pool.run_command("backup", tmp_path / "backup")
+    offline_path = shutil.move(pool.root_key_path, tmp_path / "offline.json")
+    for command in ("rotate-node-key", "rotate-root-key"):
+        await pool.run_command(command, "--root-key", offline_path)
+    await pool.add_site("b")  # Its enrollment is encrypted with a data key that the backup lacks.
+    await pool.run_round(2)
+    await pool.cluster.stop()
+    old_path, restored_path = pool.directory / "node-0", tmp_path / "restored"
+    await asyncio.to_thread(invoke_command, "pool", "restore", tmp_path / "backup", pool.directory, "-o", restored_path)
+    pool.directory = restored_path
+    await pool.start_nodes()
+    with pytest.raises(CoframeError, match="give it with --root-key"):
+        await pool.run_command("reconcile")
+    await pool.run_command("reconcile", "--root-key", offline_path)
+    assert [entry.revision for entry in await pool.run_round(3)] == [3, 3]
+    await check_stolen_disk(pool, old_path, "a")
 
 
 async def test_only_key_changes_need_the_root_key(pool: KeyPool, tmp_path: Path):

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import subprocess
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -225,3 +226,17 @@ async def test_site_waits_without_a_penalty_until_its_operator_confirms_the_root
         with expect_refusal(Reason.CONFLICT, "already has a root key"):
             root = build_first_root(PrivateKeys.generate()).message
             await pool.administrator.request("POST", FIRST_ROOT_PATH, object, root)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_interrupted_creation_of_the_root_can_be_repeated(pool, monkeypatch):
+    steps = ["_collect_new_keys", "build_first_chain", "confirm_root", "RootSession.confirm_chain"]
+    await pool.finish_old_round()
+    async with pool.run_node():
+        for step in steps:
+            with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+                patch.setattr(f"coframe.admin.key_changes.{step}", Mock(side_effect=InterruptedError))
+                await pool.run_command("upgrade")
+        await pool.upgrade_site()
+        await pool.upgrade_format()
+        assert (await pool.publish_round(3)).number == 3 and pool.site.pool.trust_root.trust_version == (1, 1)

@@ -27,6 +27,7 @@ from coframe.protocol.pool_log import (
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import MockPool, Slot, wait_until
 
@@ -64,6 +65,8 @@ class MockNode:
                 web.get("/ready", self._get_readiness),
                 web.post("/v1/join", self._join_pool),
                 web.get("/v1/member", self._get_member),
+                web.get(TRUST_PATH, self._get_trust_chain),
+                web.put(TRUST_PATH, self._get_trust_chain),
                 web.get("/v1/readers", self._list_readers),
                 web.put("/v1/error-report", self._receive_error_report),
                 web.get("/v1/capacity", self._get_capacity),
@@ -151,6 +154,9 @@ class MockNode:
             return await handler(request)
         except RefusalError as error:
             return build_reply(Refusal(error.reason, error.message), 409)
+
+    async def _get_trust_chain(self, _: web.Request) -> web.Response:
+        return build_reply(self.pool.trust_chain)
 
     async def _get_readiness(self, _: web.Request) -> web.Response:
         await wait_until(lambda: not self.is_paused)

@@ -38,6 +38,7 @@ from coframe.protocol.rounds import (
     select_accepted,
 )
 from coframe.protocol.signatures import Signed, SigningKey
+from coframe.protocol.trust import TrustChain
 from tests.site.mock_log import MockLog
 
 ROUND_SECRET = "5" * 64
@@ -55,6 +56,7 @@ class MockPool:
 
     def __init__(self, config: PoolConfig, assets: bytes, weights: np.ndarray, roster: Roster) -> None:
         self.key = SigningKey(bytes(32))
+        self.trust_chain: TrustChain | None = None
         self.config = config
         self.next_config: PoolConfig | None = None  # None stands for ``config``.
         self.roster = roster

@@ -4,7 +4,7 @@ Roots rotate by the rules of The Update Framework: root N + 1 needs a threshold 
 and a verifier never returns to a lower number. Nothing expires, so no clock decides whether a signature is valid.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Annotated, Any, Literal
@@ -193,17 +193,16 @@ class TrustRoot:
 
         A revoked key can claim any round or time, so none of its signatures counts.
         """
-        return self._verify_regions(signed, self._get_regions(()), region_count)
+        return self._verify_regions(signed, lambda _: False, region_count)
 
     def verify_stored_message(self, signed: Signed[MessageT], region_count: int = 1) -> MessageT:
         """Verify a message that passed ``verify_message`` earlier, or that a hash ties to such a message."""
-        revoked_keys = self.chain.key_set.message.revoked_keys if self.chain else ()
-        return self._verify_regions(signed, self._get_regions({*revoked_keys, self.pool_id}), region_count)
+        return self._verify_regions(signed, lambda _: True, region_count)
 
     def verify_witness_message(self, signed: Signed[MessageT], is_recovering: bool) -> MessageT:
         """Verify a message that a site returns to the nodes. Those of a recovering pool may all have new keys."""
         earlier_keys = self.chain.key_set.message.recovery_keys if self.chain and is_recovering else ()
-        return self._verify_regions(signed, self._get_regions(earlier_keys), 1)
+        return self._verify_regions(signed, lambda key: key in earlier_keys, 1)
 
     def verify_root_message(self, signed: Signed[MessageT], admits_earlier_roots: bool = False) -> MessageT:
         """Verify a message of the root. Admit earlier roots only if a node's valid signature covers the message."""
@@ -218,22 +217,24 @@ class TrustRoot:
         _check_root_signatures(signed, self.chain.root)
         return signed.message
 
-    def _get_regions(self, earlier_keys: Collection[str]) -> dict[str, str]:
-        """Return the region of each valid key, and of each of ``earlier_keys``."""
+    def _find_region(self, public_key: str, admits_earlier_key: bool) -> str | None:
+        """Return None if the key does not count. The shared key's region is the empty string."""
+        if public_key == self.pool_id:
+            return "" if admits_earlier_key or (self.chain is None and self.fingerprint is None) else None
         if self.chain is None:
-            return {self.pool_id: ""} if self.fingerprint is None or self.pool_id in earlier_keys else {}
+            return None
         key_set = self.chain.key_set.message
-        earlier = {
-            key: item.region for key, item in key_set.revoked_keys.items() if key in earlier_keys and item.region
-        }
-        regions = earlier | ({self.pool_id: ""} if self.pool_id in earlier_keys else {})
-        return regions | {node.keys.signing_key: node.region for node in key_set.nodes if node.keys}
+        if (revoked := key_set.revoked_keys.get(public_key)) is not None:
+            return revoked.region if admits_earlier_key else None
+        return next((node.region for node in key_set.nodes if node.keys and node.keys.signing_key == public_key), None)
 
-    def _verify_regions(self, signed: Signed[MessageT], regions: Mapping[str, str], region_count: int) -> MessageT:
-        signers = list_signers(signed, self.pool_id)
-        if (count := len({regions[key] for key in signers if key in regions})) >= region_count:
+    def _verify_regions(
+        self, signed: Signed[MessageT], admits_earlier_key: Callable[[str], bool], region_count: int
+    ) -> MessageT:
+        regions = {key: self._find_region(key, admits_earlier_key(key)) for key in list_signers(signed, self.pool_id)}
+        if (count := len(set(regions.values()) - {None})) >= region_count:
             return signed.message
-        causes = [self._describe_invalid_key(key) for key in sorted(signers - regions.keys())]
+        causes = [self._describe_invalid_key(key) for key in sorted(regions) if regions[key] is None]
         cause = "; ".join(causes) or f"keys of {count} regions, expected {region_count}"
         raise RefusalError(Reason.INVALID_SIGNATURE, f"the {signed.message.hash_domain} is signed by {cause}")
 
