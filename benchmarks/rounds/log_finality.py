@@ -20,6 +20,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.client.credentials import Credentials
+from coframe.client.node_monitor import NodeMonitor
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import raise_open_file_limit
 from coframe.concurrency.tasks import map_concurrently
@@ -64,9 +65,11 @@ async def measure_pool(directory: Path, site_count: int, node_count: int, repeat
     definition = create_pool_definition(
         MODEL_PRESETS["small"], Recipe(), rounds, 1, cache_directory=get_cache_directory()
     )
-    options, client_options = NodeOptions(api_worker_count=1), ClientOptions(retry_timeout_s=300)
+    options = NodeOptions(api_worker_count=1)
     credentials = create_pool(directory, definition, node_count, options=options, last_round=0)
     async with LocalCluster(directory) as cluster, AsyncExitStack() as stack:
+        stack.push_async_callback((monitor := NodeMonitor(credentials.identity)).close)  # One set of probes for all.
+        client_options = ClientOptions(retry_timeout_s=300, monitor=monitor)
         administrator = await stack.enter_async_context(PoolClient(credentials, client_options))
         tokens = [index.to_bytes(32) for index in range(site_count)]
         await administrator.put_members(
