@@ -1,5 +1,7 @@
 # A backup of a pool on old disks replaced the good one
 
+**Since 0.5.0** the [pool log](../pool-log.md) replaces the mechanisms and tests below. A pool on old disks gives no backup until its sites have answered.
+
 **Found by:** a model testing the operator's tools.
 
 **How it showed.** The nodes started from a snapshot with round K open. A site's proof stopped the pool, which aborted round K and advised a restore. A `pool backup` ran first, and replaced the manifest with one in which K was aborted, although K had published. `restore` and `reconcile` succeeded. From then on every replay failed, and every new backup exited 0 but could not be restored.

@@ -1,4 +1,6 @@
-# A majority of old disks forks the chain (partly open)
+# A majority of old disks forks the chain
+
+**Since 0.5.0** the [pool log](../pool-log.md) replaces the mechanisms and tests below.
 
 **IDs:** cluster 4, cluster 5. **Found by:** the developers, by reading; a model testing the stored data reproduced them.
 

@@ -1,5 +1,7 @@
 # What a restore cannot recover
 
+**Since 0.5.0** the [pool log](../pool-log.md) replaces the mechanisms and tests below. Suspensions and key changes are in the log. Only weights of which no copy exists stay lost.
+
 **IDs:** cluster 6 and 7, model 26. **Found by:** a model that read the journal and the code.
 
 | Case | State |

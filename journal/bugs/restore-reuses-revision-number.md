@@ -1,5 +1,7 @@
 # A restored pool reused the number of a revision that its checkpoint named
 
+**Since 0.5.0** the [pool log](../pool-log.md) replaces the mechanisms and tests below. A revoked site now still counts as a witness, so only a root-signed discontinuity reuses a number, and the sites, `pool status` and `replay` name it.
+
 **Found by:** a model testing the fixes to backup and restore.
 
 **How it showed.** The only site that held revision 1 was gone, and the administrator revoked it, as `reconcile` advises. The administrator's checkpoint had `head_revision` 1. `reconcile` exited 0

@@ -53,6 +53,7 @@ class ApiPool:
     cluster: LocalCluster
     administrator: PoolClient
     stack: AsyncExitStack
+    witness: Witness  # The administrator's. No site is one, so it answers each restart.
 
     async def create_client(self, name, key=None):
         credentials = Credentials(self.administrator.credentials.identity, name, key or SigningKey.generate())
@@ -86,5 +87,4 @@ async def start_api_pool(directory, node_count=1, tls=True, **policy):
     credentials = create_pool(directory / "pool", definition, node_count, tls, options=options, last_round=0)
     async with LocalCluster(directory / "pool") as cluster, AsyncExitStack() as stack:
         administrator = await stack.enter_async_context(PoolClient(credentials))
-        await stack.enter_async_context(Witness(administrator))  # No site is one, so it answers each restart.
-        yield ApiPool(cluster, administrator, stack)
+        yield ApiPool(cluster, administrator, stack, await stack.enter_async_context(Witness(administrator)))

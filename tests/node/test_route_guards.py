@@ -120,6 +120,7 @@ async def prepare_restore(pool, directory):
     key = load_node_keys(pool.cluster.get_node_directory(0).path).signer
     genesis = (await pool.administrator.get_head()).message
     manifest, _ = await write_backup(pool.administrator, directory / "backup")
+    await pool.witness.close()  # It would supply the log.
     await pool.cluster.stop()
     backup = Backup(directory / "backup", replace(manifest, log=UNSET))
     restore_pool(backup, directory / "pool", directory / "restored")

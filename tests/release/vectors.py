@@ -23,6 +23,7 @@ from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, 
 from coframe.protocol.members import Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_log import Epoch, LogEntry, LogHead
 from coframe.protocol.record_rules import VERSION_2_RECORDS, VERSION_3_RECORDS, VERSION_4_RECORDS
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
@@ -141,6 +142,7 @@ RESULT_4 = VERSION_4_RECORDS.build_result(
 SCORES = HeldOutScore(6, 85000, 99000, 84000, 33000), HeldOutScore(7, 86000, 99000, 85000, 32768, 30000)
 
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
+LOG_ENTRY = LogEntry(KEY.public_key, Epoch(1, 2, "44" * 32), 1, ZERO_DIGEST, True, 0, b"ciphertext")
 MESSAGES: dict[tuple[str, str], Message] = {
     ("version-1", "RoundRecord"): KEY.sign_message(RECORD),
     ("version-1", "Receipt"): KEY.sign_message(RECEIPT),
@@ -177,6 +179,8 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("proofs", "Cosignature"): KEY.sign_message(
         Cosignature(KEY.public_key, "auditor", KEY.public_key, 1, 1, RESULT_2.head_hash)
     ),
+    ("pool-log", "LogEntry"): LOG_ENTRY,
+    ("pool-log", "LogHead"): KEY.sign_message(LogHead(KEY.public_key, LOG_ENTRY.epoch, 1, hash_message(LOG_ENTRY), 0)),
     ("error-reports", "ErrorReport"): KEY.sign_message(ErrorReport(KEY.public_key, "north", KEY.public_key, SCORES)),
     ("error-reports", ".coframe-scores.json"): ScoreHistory("77" * 32, SCORES[:1]),
     ("error-reports", ".coframe-action-rotation.json"): StoredRotation(

@@ -21,6 +21,7 @@ from coframe.protocol.signatures import Signer
 from coframe.replay.explanation import format_names
 
 POLL_INTERVAL_S = 0.2
+NOTICE_INTERVAL_S = 30.0
 
 
 def reconcile_pool(
@@ -35,7 +36,7 @@ def reconcile_pool(
     root_key_path = root_key_path or get_root_key_path(credentials)
 
     async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
-        deadline = time.monotonic() + wait_s
+        deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
         if (await fetch_recovery_status(client)).state != "serving":
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
         while (status := await fetch_recovery_status(client)).state != "serving":
@@ -43,6 +44,9 @@ def reconcile_pool(
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
             if status.missing_site_count and time.monotonic() >= deadline:
                 break
+            if time.monotonic() >= notice_at:
+                click.echo(describe_recovery(status), err=True)
+                notice_at += NOTICE_INTERVAL_S
             await asyncio.sleep(POLL_INTERVAL_S)
         return status
 

@@ -79,6 +79,8 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
         assets = bytes(await client.download_blob(config.assets))
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
         base = await fetch_revision(client, settings.revert_to)
+        while base.version > config.version:  # A recovery has kept the revisions of an upgrade whose assets it lost.
+            base = await fetch_revision(client, base.number - 1)
         weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
         site_count = sum(member.is_active_site for member in await client.list_members())
         with show_stages() as on_progress:

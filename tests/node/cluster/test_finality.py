@@ -1,0 +1,61 @@
+"""A revision is withheld until the witnesses have stored it, and the pool says for whom it waits."""
+
+import asyncio
+import time
+
+import pytest
+
+from coframe.admin.backup import write_backup
+from coframe.admin.local_cluster import LocalCluster
+from coframe.client.http_session import create_session
+from coframe.node.dashboard.metrics import render_metrics
+from coframe.protocol.read_tokens import create_read_token
+from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.site.evidence import load_evidence
+from tests.node.cluster.test_backup import run_command
+from tests.node.cluster.training_pool import TrainingPool
+
+
+async def fetch_dashboard(pool: TrainingPool) -> str:
+    identity = pool.credentials.identity
+    token = create_read_token(pool.credentials.key, identity.pool_id, int(time.time()) + 600)
+    async with create_session(identity, None, "") as session:
+        response = await session.get(f"{identity.node_urls[0]}/dashboard", headers={"Authorization": f"Bearer {token}"})
+        return await response.text()
+
+
+@pytest.mark.parametrize("do_witnesses_return", [True, False])
+async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
+    pool_path, tmp_path, do_witnesses_return
+):
+    """Sites d and e publish a revision, while the witnesses that must store their own revocation are away."""
+    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path):
+        client = pool.administrator
+        await pool.enroll_sites("a", "b", "c")
+        await pool.run_round(1)
+        await pool.wait_for_finality()
+        pool.disconnect_witnesses()
+        await pool.enroll_sites("d", "e")
+        await run_command(pool_path, "revoke", "a", "b", "c")
+        second_round = asyncio.create_task(pool.run_round(2, "de"))
+        await pool.wait_for_recovery("abc")
+        await pool.allow_rounds(3)
+
+        manifest, _ = await write_backup(client, tmp_path / "backup")
+        assert (len(manifest.history.revisions), manifest.history.last_round) == (2, 1)
+        assert (await client.get_head()).message.number == 1 and await client.get_outcome(2) is None
+        assert (await client.get_round()).record.message.round_number == 2 and not second_round.done()
+        status = await client.request("GET", STATUS_PATH, PoolStatus)
+        assert (status.head_revision, status.recovery.state) == (1, "awaiting_acknowledgments")
+        assert "\ncoframe_awaited_sites 2.0\n" in render_metrics({}, None, status, []).decode()
+        for text in (await run_command(pool_path, "status"), await fetch_dashboard(pool)):
+            assert "2 more of these sites: a, b, c" in text and "--abandon-sites" in text
+
+        if do_witnesses_return:
+            pool.connect_witnesses("ab")
+        else:
+            await run_command(pool_path, "reconcile", "--abandon-sites", "--wait-s", 0)
+        assert [entry.revision for entry in await second_round] == [2, 2]
+        assert [entry.revision for entry in await pool.run_round(3, "de")] == [3, 3]
+        assert ("discontinuity" in await run_command(pool_path, "status")) != do_witnesses_return
+        assert not any(load_evidence(site.store.directory) for site in pool.sites.values())
