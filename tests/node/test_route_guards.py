@@ -182,7 +182,7 @@ async def test_no_route_waits_for_an_oversized_body(tmp_path, is_restored):
 
 @in_each_state
 async def test_every_route_ends_a_trickling_body(tmp_path, is_restored):
-    """A payload ends with its round's deadline, and an answer once the ended round's uploads are deleted."""
+    """A payload ends with its round's deadline, and an answer with the round's end."""
 
     async def trickle_body(write):
         sent_size = 0

@@ -226,6 +226,9 @@ class Admission:
 
                         def check_read(byte_count: int) -> None:
                             check_request()
+                            if self._view.state.ended_round_number >= round_number:  # The retry gets the verdict.
+                                message = f"round {round_number} has ended, and its unfinished uploads are deleted"
+                                raise RefusalError(Reason.OFFSET_MISMATCH, message)
                             count.add_bytes(participant, byte_count, size_limit)
 
                         body.after_read = check_read
