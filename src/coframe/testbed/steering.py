@@ -30,7 +30,7 @@ class _Gradients(NamedTuple):
     batch: list[Floats]  # Of the frames and of the actions.
 
 
-class _Backpropagation:
+class Backpropagation:
     """Gradients of the decoder loss on one batch. Later passes reuse the activation slopes of the first."""
 
     def __init__(self, model: ModelConfig, frames: Floats, actions: Floats) -> None:
@@ -94,7 +94,7 @@ def _improve_batch(trainer: StepwiseTrainer, waypoint: Floats, batch: list[Float
     matrices, excesses = split_layers(model, weights), split_layers(model, weights - waypoint)
     momenta = split_layers(model, trainer.momentum.astype(np.float32) * np.float32(_MOMENTUM_UNIT))
     for _ in range(iteration_count):
-        backpropagation = _Backpropagation(model, *batch)
+        backpropagation = Backpropagation(model, *batch)
         gradients = backpropagation.compute_gradients(matrices)
         directions = list(map(_differentiate_alignment, map(np.add, momenta, gradients.layers), excesses))
         scale = _PROBE_NORM / (sum(float(np.vdot(direction, direction)) for direction in directions) ** 0.5 + 1e-20)

@@ -52,7 +52,7 @@ class ScaledTensor(TensorForgery):
             cells[:] = np.clip(cells * float(self.scale) + self.offset, -limit, limit)
 
 
-def _select_pivot_rows(matrix: NDArray[np.float64]) -> list[int]:
+def select_pivot_rows(matrix: NDArray[np.float64]) -> list[int]:
     """Return one row index for each column of `matrix`, by pivoted Gram-Schmidt."""
     residual, rows = matrix.copy(), []
     for _ in range(matrix.shape[1]):
@@ -73,7 +73,7 @@ class ForgedOperandUnits(Forgery):
         if isinstance(operation, Matmul) and operation.output == self.name:
             operand, strips = trainer.tensors[operation.operands[0]], trainer.strips[self.name]
             weights = strips.unpack()[: operand.shape[1]].astype(np.float64)
-            units, output = _select_pivot_rows(weights), multiply_matrices(trainer.gather_operand(operation), strips)
+            units, output = select_pivot_rows(weights), multiply_matrices(trainer.gather_operand(operation), strips)
             changes = np.linalg.solve(weights[units].T, (self.scale - 1) * output.T).T
             operand[:, units] = np.clip(operand[:, units] + np.rint(changes), -INT16_LIMIT, INT16_LIMIT)
 
