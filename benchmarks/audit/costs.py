@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from benchmarks.audit.detection import SETTINGS
-from benchmarks.audit.inputs import create_recipe, get_start_weights, get_transitions
+from benchmarks.audit.inputs import MODELS, create_recipe, get_start_weights, get_transitions
 from coframe.audit.base_responder import Fields
 from coframe.audit.commitment import encode_delta, train_and_commit
 from coframe.audit.memory_trace import MemoryTrace, estimate_complete_memory_trace_size
@@ -18,7 +18,6 @@ from coframe.audit.prover import Prover
 from coframe.audit.responder import Responder
 from coframe.model.layout import split_layers
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.testbed.forgers.detection import derive_audit_seeds
 
 AUDIT_COUNT = 5
@@ -55,14 +54,18 @@ def answer_audit(
                 field_bytes[name] = field_bytes.get(name, 0) + sum(memoryview(part).nbytes for part in parts)
             return fields
 
-    prover = Prover(directory, 1, memory_trace, responder_types={3: MeasuringResponder})
+    prover = Prover(directory, 1, memory_trace, responder_type=MeasuringResponder)
     return [prover.answer(index, seed) for index, seed in enumerate(seeds)]
 
 
 def measure_costs(name: str) -> CostRow:
     preset, step_count, _ = SETTINGS[name]
-    model, recipe, context = MODEL_PRESETS[preset], create_recipe(step_count), bytes(32)
-    pool, start_weights = (model, recipe, AuditPolicy()), get_start_weights(preset)
+    return measure_policy_costs(name, preset, step_count, AuditPolicy())
+
+
+def measure_policy_costs(name: str, preset: str, step_count: int, policy: AuditPolicy) -> CostRow:
+    model, recipe, context = MODELS[preset], create_recipe(step_count), bytes(32)
+    pool, start_weights = (model, recipe, policy), get_start_weights(preset)
     inputs = start_weights, get_transitions(preset, step_count), b"secret", context
     with tempfile.TemporaryDirectory(prefix="coframe-audit-") as directory_name:
         directory, budget = Path(directory_name), estimate_complete_memory_trace_size(model, recipe)

@@ -11,12 +11,12 @@ from coframe.node.rounds.active_round import create_confirmed_context
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
-from coframe.testbed.audited_site import AuditedSite
+from tests.aggregation.sites import create_audited_site
 
 
 @pytest.fixture(scope="module")
 def submission(context, sources):
-    return AuditedSite(sources[0]).prepare_submission(context, b"seed")
+    return create_audited_site(sources[0]).prepare_submission(context, b"seed")
 
 
 def build_slot(commitment, answers):

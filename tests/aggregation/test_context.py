@@ -16,8 +16,8 @@ from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, 
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import SiteResult, TrainingSite
-from coframe.testbed.audited_site import AuditedSite
 from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
+from tests.aggregation.sites import create_audited_site
 
 DELTA_OFFSET = get_delta_offset(512)
 
@@ -25,7 +25,9 @@ DELTA_OFFSET = get_delta_offset(512)
 @pytest.fixture(scope="module")
 def submissions(context, sources):
     frames = [IDENTITY, IDENTITY, generate_frame(b"a"), generate_frame(b"b")]
-    return [AuditedSite(sources[i], frame).prepare_submission(context, bytes([i])) for i, frame in enumerate(frames)]
+    return [
+        create_audited_site(sources[i], frame).prepare_submission(context, bytes([i])) for i, frame in enumerate(frames)
+    ]
 
 
 @pytest.fixture(scope="module")
@@ -218,17 +220,19 @@ def check_refusal(context, site, reason):
 
 
 def test_large_shear_exceeds_the_residual_limit(context, sources):
-    message = check_refusal(context, AuditedSite(sources[0], generate_sheared_frame(b"")), Reason.RESIDUAL_LIMIT)
+    message = check_refusal(
+        context, create_audited_site(sources[0], generate_sheared_frame(b"")), Reason.RESIDUAL_LIMIT
+    )
     assert f"{context.config.gates.residual_limit / 2**16:.4f}" in message
 
 
 def test_small_shear_is_an_invalid_frame(context, sources):
-    site = AuditedSite(sources[0], generate_sheared_frame(b"", 0.001))
+    site = create_audited_site(sources[0], generate_sheared_frame(b"", 0.001))
     assert "orthogonality error" in check_refusal(context, site, Reason.INVALID_FRAME)
 
 
 def test_forged_probes_are_refused(context, sources):
-    site = AuditedSite(sources[0], tamper=partial(forge_probes, seed=b"", strength=0.01))
+    site = create_audited_site(sources[0], tamper=partial(forge_probes, seed=b"", strength=0.01))
     assert "probe embedding values differ" in check_refusal(context, site, Reason.PROBE_MISMATCH)
 
 

@@ -18,6 +18,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy, CheckCounts
 from coframe.protocol.model_config import Architecture, DeltaEncoding, ModelConfig, Recipe
 from coframe.testbed.forgers.detection import round_delta
+from tests.audit.version2_responder import create_prover
 
 MODEL = ModelConfig(feature_width=64, action_feature_width=16, hidden_width=128, architecture=Architecture())
 VERSION_1_MODEL = ModelConfig(feature_width=32, action_feature_width=16, hidden_width=128)
@@ -79,7 +80,8 @@ class Run:
         )
 
     def create_prover(self) -> Prover:
-        return Prover(self.directory, self.thread_count, self.trained.memory_trace)
+        memory_trace = self.trained.memory_trace
+        return create_prover(self.directory, self.thread_count, memory_trace)
 
     def answer_all(self, seeds: list[bytes]) -> list[bytes]:
         prover = self.create_prover()

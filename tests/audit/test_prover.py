@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from coframe.audit.base_responder import Fields
+from coframe.audit.commitment import train_and_commit
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
 from coframe.audit.layout import build_trace_layout
 from coframe.audit.mixture_code import get_mixture_code
@@ -18,7 +19,7 @@ from coframe.audit.sizes import compute_audit_bounds
 from coframe.audit.transcript import AnswerReader
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import Trainer, train
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy, Version2AuditPolicy
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import MAX_DEPTH, MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from tests.audit.runs import Run, derive_seeds
@@ -187,7 +188,7 @@ def test_the_last_answer_is_indistinguishable_from_noise_on_all_zero_data(tmp_pa
             fields.update(result := super().compute_fields(seeds))
             return result
 
-    prover = Prover(tmp_path, 1, run.trained.memory_trace, responder_types={3: RecordingResponder})
+    prover = Prover(tmp_path, 1, run.trained.memory_trace, responder_type=RecordingResponder)
     for index, seed in enumerate(SEEDS):
         prover.answer(index, seed)
     code = get_mixture_code(run.model)
@@ -198,3 +199,9 @@ def test_the_last_answer_is_indistinguishable_from_noise_on_all_zero_data(tmp_pa
     parts += [column[:, : build_trace_layout(run.model).mixture_length // code.row_length] for column in columns]
     counts = np.bincount(np.frombuffer(b"".join(part.tobytes() for part in parts + fields["circuit views"]), np.uint8))
     assert ((counts - counts.mean()) ** 2 / counts.mean()).sum() < 350  # Chi-squared, 255 degrees of freedom.
+
+
+def test_trace_of_version_2_is_not_answered(tmp_path: Path) -> None:
+    train_and_commit(*Run(tmp_path, policy=Version2AuditPolicy()).arguments)
+    with pytest.raises(IntegrityError, match="has audit version 2, expected 3"):
+        Prover(tmp_path).answer(0, bytes(32))

@@ -1,8 +1,8 @@
-"""What the responders of format versions 2 and 3 share."""
+"""The part of the answers that all audit versions share. Only tests still answer version 2."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import Any, Generic, TypeVar
+from typing import Any, ClassVar, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +40,8 @@ class BaseResponder(ABC, Generic[Sample, Plan]):
     It has no disclosure guard: a site uses it only through `Prover`. A forger overrides `create_summaries` and
     `claim_products`.
     """
+
+    version: ClassVar[int]  # Of the policy whose traces it answers.
 
     def __init__(self, run: CommittedRun, trace: Trace) -> None:
         self.run, self.trace, self.layout = run, trace, build_trace_layout(run.model, run.policy.version)

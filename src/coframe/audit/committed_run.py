@@ -11,7 +11,6 @@ from coframe.model.layout import split_layers
 from coframe.model.rounding import Codes
 from coframe.model.trainer import Trainer
 from coframe.protocol.audit_policy import CheckCounts
-from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 TrainerFactory = Callable[[ModelConfig, Recipe, Int32Array, int], Trainer]  # The last argument is the thread count.
@@ -31,7 +30,7 @@ class CommittedRun:
     context: bytes
     start_weights: Int32Array
     step_roots: Words
-    delta: Codes | None  # As submitted. A trace of format version 2 does not need it.
+    delta: Codes  # As submitted.
 
     @cached_property
     def start_layers(self) -> list[Int32Array]:
@@ -39,6 +38,4 @@ class CommittedRun:
 
     @cached_property
     def path(self) -> DeltaPath:
-        if self.delta is None:
-            raise IntegrityError("the trace has no delta, expected the one that the site submitted")
         return DeltaPath(self.model, self.recipe, self.start_layers, self.delta)

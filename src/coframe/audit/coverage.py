@@ -1,16 +1,14 @@
 """Refuses check counts that do not fit the seed trees. A check without a free tree is dropped, against `bounds.py`."""
 
 from collections.abc import Iterator
-from typing import Any
 
 import numpy as np
 
-from coframe.audit import plan, step_sample
-from coframe.audit.base_plan import BasePlan
 from coframe.audit.bounds import COLUMN_DETECTION, compute_column_bound
 from coframe.audit.challenge import Challenge, count_scattered_cells
-from coframe.audit.version2 import plan as version2_plan
-from coframe.protocol.audit_policy import CheckCounts
+from coframe.audit.plan import CheckPlan
+from coframe.audit.step_sample import StepSample
+from coframe.protocol.audit_policy import AuditPolicy, CheckCounts, upgrade_audit_policy
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -31,7 +29,7 @@ def check_audit_coverage(config: PoolConfig) -> None:
     """
     if not isinstance(config.audit, CheckCounts):
         return
-    policy = config.audit
+    policy = upgrade_audit_policy(config.audit)  # No round opens with the counts before the upgrade.
     check_count = policy.block_check_count + sum(
         max(cell_count, policy.min_gradient_checks_per_layer)
         for cell_count in count_scattered_cells(config.model, policy)
@@ -50,22 +48,20 @@ def check_audit_coverage(config: PoolConfig) -> None:
                 raise ConfigError(
                     f"with {config.recipe.local_steps} local steps, the audit's checks exceed its seed trees and it "
                     f"drops {kind}, so it would refuse fewer forgeries than its bounds state; lower the counts of "
-                    "gradient checks, cells and strip ties in [audit], or raise recipe.local_steps"
+                    "draws, gradient checks, cells and strip ties in [audit], or raise recipe.local_steps"
                 )
 
 
-def _draw_plan(model: ModelConfig, recipe: Recipe, policy: Any, index: int) -> tuple[BasePlan, int]:
+def _draw_plan(model: ModelConfig, recipe: Recipe, policy: AuditPolicy, index: int) -> tuple[CheckPlan, int]:
     """Return a plan for histories with one spike, and the spike's step."""
     seed = derive_bytes("coverage sample", bytes([index]))
     challenge, spike_step = Challenge(model, recipe, policy, seed), index * recipe.local_steps // SAMPLE_COUNT // 2
     histories = np.ones((recipe.local_steps, len(challenge.cells.layers)), np.int32)
     histories[spike_step] = 1000
-    if policy.version == 2:
-        return version2_plan.CheckPlan(challenge, version2_plan.StepSample(challenge, histories), seed), spike_step
-    return plan.CheckPlan(challenge, step_sample.StepSample(challenge, histories), seed), spike_step
+    return CheckPlan(challenge, StepSample(challenge, histories), seed), spike_step
 
 
-def _measure_shortfalls(checks: BasePlan, spike_step: int) -> Iterator[tuple[str, float]]:
+def _measure_shortfalls(checks: CheckPlan, spike_step: int) -> Iterator[tuple[str, float]]:
     """Yield each kind of check with its shortfall against its bound, in units of the tolerance."""
     challenge, policy = checks.challenge, checks.challenge.policy
     has_check = np.isin(np.arange(challenge.single_cell_count), checks.history_cells)
@@ -79,8 +75,6 @@ def _measure_shortfalls(checks: BasePlan, spike_step: int) -> Iterator[tuple[str
         probability = np.count_nonzero(units.draws < policy.step_draw_count) * pair_share * COLUMN_DETECTION / 2
         shortfall = 1 - probability / compute_column_bound(policy, pair_share)
         yield f"checks of the {name} units", max(0, shortfall) / DROPPED_SHARE_TOLERANCE
-        if policy.version == 2:  # It has no bound for spikes.
-            continue
         kept_miss, expected_miss = (
             (1 - COLUMN_DETECTION / 2) ** count
             for count in (np.count_nonzero(units.steps == spike_step), spike_draw_count)

@@ -1,7 +1,7 @@
 """The site's side of an audit. Its caller verifies each seed, since two for one exchange could open every share."""
 
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,14 +15,10 @@ from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.responder import Responder
 from coframe.audit.trace import DirectoryTrace
 from coframe.audit.trace_directory import DisclosureError, TraceDirectory
-from coframe.audit.version2 import responder as version2
 from coframe.model.layout import get_parameter_count
 from coframe.model.trainer import Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-
-ResponderTypes = Mapping[int, type[BaseResponder[Any, Any]]]
-RESPONDER_TYPES: ResponderTypes = {2: version2.Responder, 3: Responder}
-"""By the format version in a trace's manifest, which a restarted site reads before it knows the round."""
+from coframe.protocol.errors import IntegrityError
 
 
 class Prover:
@@ -35,7 +31,7 @@ class Prover:
         memory_trace: MemoryTrace | None = None,
         *,
         create_trainer: TrainerFactory = Trainer,
-        responder_types: ResponderTypes = RESPONDER_TYPES,
+        responder_type: type[BaseResponder[Any, Any]] = Responder,
         uses_step_records: bool = True,
         earlier_seeds: Sequence[bytes] = (),
     ) -> None:
@@ -45,7 +41,7 @@ class Prover:
         """
         self._uses_step_records, self._seeds = uses_step_records, list(earlier_seeds)
         self._files, self._thread_count = TraceDirectory(directory), thread_count
-        self._memory_trace, self._create_trainer, self._responder_types = memory_trace, create_trainer, responder_types
+        self._memory_trace, self._create_trainer, self._responder_type = memory_trace, create_trainer, responder_type
         self._responder: BaseResponder[Any, Any] | None = None
         self._lock = threading.Lock()
 
@@ -70,15 +66,15 @@ class Prover:
 
     def _load_responder(self) -> BaseResponder[Any, Any]:
         files, manifest = self._files, self._files.load_manifest()
+        if manifest.version != (expected := self._responder_type.version):
+            raise IntegrityError(f"the trace in {files.path} has audit version {manifest.version}, expected {expected}")
         if not self._uses_step_records:
             manifest = replace(manifest, has_step_records=False, stored_layers=())
         model, recipe = manifest.model, manifest.recipe
         secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
         start_weights = files.map_array("start_weights", np.int32, (get_parameter_count(model),))
         step_roots = files.map_array("step_roots", np.uint32, (recipe.local_steps, DIGEST_WORDS))
-        delta = None  # Release 0.2.0 stored none.
-        if files.get_array_path("delta").exists():
-            delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, start_weights.shape)
+        delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, start_weights.shape)
         if memory_trace := self._memory_trace:
             start_weights, delta = (
                 memory_trace.start_weights,
@@ -86,4 +82,4 @@ class Prover:
             )
         run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots, delta)
         trace = memory_trace or DirectoryTrace(files, manifest, run, self._create_trainer, self._thread_count)
-        return self._responder_types[manifest.version](run, trace)
+        return self._responder_type(run, trace)

@@ -13,6 +13,8 @@ from coframe.model.formats import Int32Array
 
 
 class Responder(BaseResponder[StepSample, CheckPlan]):
+    version = 3
+
     def create_sample(self, histories: Int32Array) -> StepSample:
         return StepSample(self.challenge, histories)
 

@@ -10,6 +10,7 @@ from coframe.aggregation.result_check import ResultCheck, choose_remedy
 from coframe.aggregation.review import penalize_sites, review_deltas
 from coframe.aggregation.rules import CombiningRules
 from coframe.aggregation.weight_cap import compute_weight_cap
+from coframe.audit.scheme import VERSION_5_AUDIT
 from coframe.formats.version4 import VERSION_4
 
 VERSION_5_COMBINING = CombiningRules(
@@ -28,4 +29,4 @@ VERSION_5_COMBINING = CombiningRules(
     choose_remedy=choose_remedy,
     has_steady_shares=True,
 )
-VERSION_5 = replace(VERSION_4, version=5, combining=VERSION_5_COMBINING)
+VERSION_5 = replace(VERSION_4, version=5, audit=VERSION_5_AUDIT, combining=VERSION_5_COMBINING)

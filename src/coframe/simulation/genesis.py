@@ -62,6 +62,7 @@ _PEAK_BYTES_PER_WEIGHT = 100  # Calibrating the `full` preset takes 2.1 GB.
 _CACHE_SOURCES = (
     "model/*.py",
     "audit/ranges.py",
+    "audit/scaling.py",
     "alignment/*.py",
     "aggregation/**/*.py",
     "formats/**/*.py",
@@ -109,7 +110,7 @@ def create_open_config(
     )
     recipe = replace(recipe, rounding_quarters=quarters)
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe, format_version)
-    return PoolConfig(
+    config = PoolConfig(
         model,
         recipe,
         AUDIT_POLICY_TYPES[format_version](),
@@ -119,6 +120,7 @@ def create_open_config(
         format_version,
         delta_access="restricted",
     )
+    return replace(config, audit=get_round_format(format_version).audit.scale_policy(config))
 
 
 def pretrain_genesis(

@@ -29,13 +29,13 @@ def derive_upgrade(
 ) -> PoolDefinition:
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
-    The stem, the recipe's steps, a chosen quorum, the interval and the readers of deltas stay.
+    The stem, the recipe's steps, a chosen quorum, chosen audit counts, the interval and the readers of deltas stay.
     ``site_count`` selects the rounding step only if the gates are calibrated again: the clip norm depends on the step.
     """
     if config.version >= FORMAT_VERSION:
         raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")
     if has_same_config_layout(config.version, FORMAT_VERSION):
-        return PoolDefinition(replace(config, version=FORMAT_VERSION), assets_bytes, head_weights)
+        return PoolDefinition(_scale_audit(replace(config, version=FORMAT_VERSION)), assets_bytes, head_weights)
     if config.version > 1:
         definition = _keep_model(config, assets_bytes, head_weights)
     else:
@@ -43,6 +43,10 @@ def derive_upgrade(
         definition = _convert_model(config, assets, head_weights, site_count, progress or (lambda *_: None))
     upgraded = replace(definition.config, version=FORMAT_VERSION, rounds=upgrade_round_policy(config))
     return dataclasses.replace(definition, config=replace(upgraded, delta_access=config.delta_access or "restricted"))
+
+
+def _scale_audit(config: PoolConfig) -> PoolConfig:
+    return replace(config, audit=get_round_format(config.version).audit.scale_policy(config))
 
 
 def _keep_model(config: PoolConfig, assets_bytes: bytes, weights: Weights) -> PoolDefinition:
@@ -53,7 +57,7 @@ def _keep_model(config: PoolConfig, assets_bytes: bytes, weights: Weights) -> Po
     upgraded = create_open_config(config.model, config.recipe, assets_bytes, FORMAT_VERSION)
     gates = get_round_format(FORMAT_VERSION).combining.convert_gates(config.model, config.gates)
     return PoolDefinition(
-        replace(upgraded, gates=gates, audit=upgrade_audit_policy(config.audit)), assets_bytes, weights
+        _scale_audit(replace(upgraded, gates=gates, audit=upgrade_audit_policy(config.audit))), assets_bytes, weights
     )
 
 

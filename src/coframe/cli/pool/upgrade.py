@@ -94,6 +94,11 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
     return configs[-1]
 
 
+def _list_audit_changes(previous: PoolConfig, config: PoolConfig) -> list[str]:
+    before, after = asdict(previous.audit), asdict(config.audit)
+    return [f"{name} from {before[name]} to {count}" for name, count in after.items() if count != before[name]]
+
+
 def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: OutdatedPrograms) -> list[str]:
     if previous.version == FORMAT_VERSION:
         return [f"The pool already has format version {FORMAT_VERSION}."]
@@ -117,6 +122,8 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: Outdate
             "To choose the best revision on episodes that no site can read, run "
             "`coframe pool configure --validation-logs PATH`.",
         ]
+    if config.model == previous.model and (changes := _list_audit_changes(previous, config)):
+        lines.append(f"The audit's default counts rise with the model's width: {', '.join(changes)}.")
     if programs := outdated.describe_programs():
         lines.append(f"These machines take no part, and get no penalty, until they run release {RELEASE} or later:")
         lines += programs

@@ -1,13 +1,15 @@
-"""Format version 2, of release 0.2.0. The combining rules in this package are frozen."""
+"""Format version 2, of release 0.2.0. The audit's verifier and the combining rules in this package are frozen."""
 
 from msgspec import UNSET
 
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.rules import CombiningRules
-from coframe.audit.scheme import VERSION_2_AUDIT
+from coframe.audit.scheme import AuditScheme
 from coframe.formats.config_checks import check_added_settings
 from coframe.formats.round_format import RoundFormat
 from coframe.formats.version2 import review
+from coframe.formats.version2.audit_sizes import compute_audit_bounds
+from coframe.formats.version2.audit_verifier import verify_transcript
 from coframe.formats.version2.block_update import BlockCodec
 from coframe.formats.version2.gates import Gates
 from coframe.formats.version2.outer_step import compute_outer_step
@@ -49,7 +51,7 @@ VERSION_2_COMBINING = CombiningRules(
 VERSION_2 = RoundFormat(
     version=2,
     check_config=check_config,
-    audit=VERSION_2_AUDIT,
+    audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds),
     combining=VERSION_2_COMBINING,
     records=VERSION_2_RECORDS,
 )

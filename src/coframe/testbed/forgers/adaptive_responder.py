@@ -8,13 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from coframe.audit.base_responder import BaseResponder
 from coframe.audit.challenge import Challenge
 from coframe.audit.hashing import Words
-from coframe.audit.prover import ResponderTypes
 from coframe.audit.responder import Responder
 from coframe.audit.summaries import StepSummaries
-from coframe.audit.version2 import responder as version2
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.model.trainer import Trainer
 from coframe.testbed.forgers.trainer import ForgingTrainer
@@ -40,7 +37,7 @@ class _ForgedSummaries(StepSummaries):
             self.gradients[:] = trainer.forgery.claim_gradients(self._challenge, self.gradients)
 
 
-class _AdaptiveClaims(BaseResponder[Any, Any]):
+class AdaptiveResponder(Responder):
     def create_summaries(self) -> StepSummaries:
         self._summaries = _ForgedSummaries(self.challenge)
         return self._summaries
@@ -65,14 +62,3 @@ class _AdaptiveClaims(BaseResponder[Any, Any]):
         products, left_terms, *other_terms = super()._list_product_terms()
         is_shared = self.plan.product_checks.test_shared_trees(self._columns)
         return [products, left_terms - self._product_errors * is_shared, *other_terms]
-
-
-class AdaptiveResponder(_AdaptiveClaims, Responder):
-    pass
-
-
-class _Version2AdaptiveResponder(_AdaptiveClaims, version2.Responder):
-    pass
-
-
-ADAPTIVE_RESPONDER_TYPES: ResponderTypes = {2: _Version2AdaptiveResponder, 3: AdaptiveResponder}

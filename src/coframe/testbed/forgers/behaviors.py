@@ -10,7 +10,7 @@ from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
 from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.errors import CoframeError
-from coframe.testbed.forgers.adaptive_responder import ADAPTIVE_RESPONDER_TYPES
+from coframe.testbed.forgers.adaptive_responder import AdaptiveResponder
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, SteeredDelta
 from coframe.testbed.forgers.operation_forgeries import CopiedSteps, LossTensorJump
 from coframe.testbed.forgers.patterns import WeightPattern
@@ -56,7 +56,7 @@ class Forger:
 
     def create_prover(self, directory: Path, thread_count: int = 1) -> Prover:
         create_trainer = self.forgery.create_trainer
-        return Prover(directory, thread_count, create_trainer=create_trainer, responder_types=ADAPTIVE_RESPONDER_TYPES)
+        return Prover(directory, thread_count, create_trainer=create_trainer, responder_type=AdaptiveResponder)
 
 
 def create_forger(behavior: str, strength: float | None, seed: int) -> Forger:

@@ -1,4 +1,7 @@
-"""The responder of format version 2, whose last answer has whole mixtures and whole strips."""
+"""Answers for the frozen verifier of format version 2. `test_vector` pins them to those of release 0.2.0."""
+
+from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -6,12 +9,17 @@ from coframe.audit.base_plan import OpeningChoice
 from coframe.audit.base_responder import BaseResponder, FieldParts
 from coframe.audit.hashing import Words, hash_rows
 from coframe.audit.layout import MatmulLayout
+from coframe.audit.prover import Prover
+from coframe.audit.responder import Responder
+from coframe.audit.trace_directory import TraceDirectory
 from coframe.audit.transcript import encode_rows
-from coframe.audit.version2.plan import CheckPlan, StepSample
+from coframe.formats.version2.audit_plan import CheckPlan, StepSample
 from coframe.model.formats import Int32Array
 
 
-class Responder(BaseResponder[StepSample, CheckPlan]):
+class Version2Responder(BaseResponder[StepSample, CheckPlan]):
+    version = 2
+
     def create_sample(self, histories: Int32Array) -> StepSample:
         return StepSample(self.challenge, histories)
 
@@ -35,3 +43,9 @@ class Responder(BaseResponder[StepSample, CheckPlan]):
         if matmul.layer is not None:
             strips -= matmul.select_strips(self.run.start_layers[matmul.layer], matmul.get_units(keys), np.int16)
         return [encode_rows(strips)]
+
+
+def create_prover(directory: Path, *arguments: Any) -> Prover:
+    """Like `Prover`, but for a trace of any audit version."""
+    is_version_2 = TraceDirectory(directory).load_manifest().version == 2
+    return Prover(directory, *arguments, responder_type=Version2Responder if is_version_2 else Responder)

@@ -8,7 +8,7 @@ from coframe.audit.hashing import BoolArray, Words, hash_rows, multiply_rows
 from coframe.audit.layout import MatmulLayout, get_steps
 from coframe.audit.leaves import hash_strips
 from coframe.audit.transcript import AnswerReader, AuditError
-from coframe.audit.version2.plan import CheckPlan, StepSample
+from coframe.formats.version2.audit_plan import CheckPlan, StepSample
 from coframe.model.formats import Int16Array, Int32Array, Int64Array
 
 

@@ -1,1 +1,0 @@
-"""What the audit of format version 2 does differently."""
