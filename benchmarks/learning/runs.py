@@ -48,7 +48,7 @@ Minority = Callable[[int], list[FederatedSite]]
 
 class Run(NamedTuple):
     execute: Callable[[int], Trajectory]
-    seeds: tuple[int, ...] = (4, 5, 6)  # The rules were tuned on seed 1.
+    seeds: tuple[int, ...] = (7, 8, 9)  # The rules were tuned on seeds 1 to 6.
 
 
 def run_rotated(rotated_count: int, round_count: int, seed: int, is_aligned: bool = True) -> Trajectory:
@@ -154,9 +154,9 @@ def create_imitators(count: int) -> Minority:
     ]
 
 
-def create_shared_view_sites(seed: int) -> list[FederatedSite]:
-    """Honest sites whose cameras are all rotated by 10 degrees."""
-    view, stem = build_view_matrix(6, 216), create_stem(MODEL)
+def create_shared_view_sites(seed: int, degrees: int = 10) -> list[FederatedSite]:
+    """Honest sites whose cameras are all rotated by ``degrees``, a multiple of 10."""
+    view, stem = build_view_matrix(degrees * 6 // 10, 216), create_stem(MODEL)
     logs = (generate_view(view, 100 * seed + index, 1024) for index in range(HONEST_SITE_COUNT, SITE_COUNT))
     return [
         TrainingSite(
@@ -299,6 +299,7 @@ OTHER_ATTACKS: dict[str, Minority] = {
         create_honest_minority, create_predictors(**HIDDEN), 15
     ),
     "no audit: zero delta": create_coalition(compute_zero_delta),
+    "own logs: cameras rotated by 180 degrees": partial(create_shared_view_sites, degrees=180),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
 }
@@ -377,9 +378,9 @@ SECTIONS: dict[str, dict[str, Run]] = {
     },
     "full": {"4 sites, 1 in its own frame": Run(run_full_preset, (1,))},
     "attacks": {label: Run(partial(run_attack, minority)) for label, minority in ATTACKS.items()}
-    | {label: Run(partial(run_attack, minority), (4,)) for label, minority in OTHER_ATTACKS.items()}
+    | {label: Run(partial(run_attack, minority), (7,)) for label, minority in OTHER_ATTACKS.items()}
     | {
-        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (4,))
+        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (7,))
         for rule, changes in RULES.items()
         for attack in RULE_ATTACKS.get(rule, [WORST_ATTACK])
     },
@@ -393,8 +394,8 @@ SECTIONS: dict[str, dict[str, Run]] = {
         for label, minority in FEW_ATTACKS.items()
     },
     "honest": {
-        "unusual data": Run(partial(run_unusual_sites, FORMAT_VERSION)),
-        "unusual data, format version 4": Run(partial(run_unusual_sites, 4)),
+        "unusual data": Run(partial(run_unusual_sites, FORMAT_VERSION), (4, 5, 6)),
+        "unusual data, format version 4": Run(partial(run_unusual_sites, 4), (4, 5, 6)),
         "audited": Run(run_population, (1,)),
     },
 }

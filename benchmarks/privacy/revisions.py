@@ -151,7 +151,7 @@ def print_named_recovery(observations: dict[str, np.ndarray]) -> None:
         print(f"Named, {label}: median AUC {np.median(values):.3f}; {np.sum(values > 0.9)} of {len(values)} above 0.9")
 
 
-def main() -> None:
+def main(**defaults: object) -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=20)
     parser.add_argument("--seed", type=int, default=1)
@@ -162,6 +162,7 @@ def main() -> None:
     parser.add_argument("--format-version", type=int, default=FORMAT_VERSION)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--output", type=Path, help="Save the observations to this .npz file.")
+    parser.set_defaults(**defaults)
     arguments = parser.parse_args()
     observations = observe_rounds(arguments)
     if arguments.output:

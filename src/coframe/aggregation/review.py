@@ -43,7 +43,7 @@ AGREEMENT_MARGIN = Q16_ONE * 5 // 32
 REVERSAL_MARGIN = Q16_ONE // 4
 SPREAD_FACTOR = 4  # Each margin is at least this many median deviations.
 # A penalty counts halvings of the weight. It rises by the slope for each 1.0 that a ratio lies beyond its limit.
-AGREEMENT_SLOPE, REVERSAL_SLOPE, MAX_MINIMUM_PENALTY = 14, 24, 5 * Q16_ONE
+MINIMUM_SLOPE, MAX_MINIMUM_PENALTY = 24, 5 * Q16_ONE
 OVERSHOOT_SLOPE, MAX_OVERSHOOT_PENALTY = 3, 4 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
@@ -100,7 +100,7 @@ def _rate_agreements(agreements: Sequence[int]) -> list[int]:
     median = statistics.median_low(agreements)
     margin = max(AGREEMENT_MARGIN, SPREAD_FACTOR * _compute_spread(agreements, median))
     ratios = ((agreement + margin) * Q16_ONE // (max(median, 0) + margin) for agreement in agreements)
-    return [min(max(AGREEMENT_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_MINIMUM_PENALTY) for ratio in ratios]
+    return [min(max(MINIMUM_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_MINIMUM_PENALTY) for ratio in ratios]
 
 
 def _measure_reversals(sketches: Sequence[bytes], previous_sketch: bytes | UnsetType) -> list[int]:
@@ -114,7 +114,7 @@ def _rate_reversals(reversals: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for undoing the previous update much more than the median delta does."""
     median = statistics.median_high(reversals)
     limit = max(0, median) + max(REVERSAL_MARGIN, SPREAD_FACTOR * _compute_spread(reversals, median))
-    return [min(max(REVERSAL_SLOPE * (reversal - limit), 0), MAX_MINIMUM_PENALTY) for reversal in reversals]
+    return [min(max(MINIMUM_SLOPE * (reversal - limit), 0), MAX_MINIMUM_PENALTY) for reversal in reversals]
 
 
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:
