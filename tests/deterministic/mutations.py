@@ -40,16 +40,16 @@ class Mutation(NamedTuple):
 
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 3_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 7_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
         "partial sum",
-        3_000_000_117,
+        5_000_000_117,
         [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})],
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        60_000_000_076,
+        17_000_000_076,
         [
             Edit(
                 RoundTimer,
@@ -71,12 +71,12 @@ REVERTED_FIXES = {
     ),
     "silent_api_worker": Mutation(
         "honest penalty",
-        18_000_001_921,
+        13_000_001_921,
         [Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
         "honest penalty",
-        118_000_000_576,
+        37_000_000_576,
         [
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
             # The clock also stops until a majority can serve and store, which has the same effect in this scenario.
@@ -90,19 +90,17 @@ REVERTED_FIXES = {
     ),
     "jump_after_restart": Mutation(
         "honest penalty",
-        101_000_059_880,
+        91_000_059_880,
         [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }
 PLANTED_DEFECTS = {
-    "save_after_close": Mutation(
-        "promise 1", 5_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
-    ),
+    "save_after_close": Mutation("promise 1", 43, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
     "revision_on_one_node": Mutation(
-        "promise 1", 5_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 1_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
+        "promise 2", 8_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
     ),
     "incomplete_header": Mutation(
         "promise 3",
