@@ -87,6 +87,9 @@ class SimulatedBlobStore:
         await asyncio.sleep(FAILURE_TIMEOUT_S * world.random.random())
         raise UnavailableError(f"no reachable node has blob {blob.digest}")
 
+    async def get_local_path(self, blob: BlobRef) -> None:
+        await self.get(blob)
+
     async def get_upload_offset(self, upload_id: str) -> int:
         return len(self._find_upload(upload_id))
 

@@ -8,6 +8,8 @@ import pytest
 from coframe.client import log_file
 from coframe.client.credentials import save_credentials
 from coframe.client.log_file import LogFile
+from coframe.client.transport import PoolClient
+from coframe.client.witness import Durability, store_log
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Role
@@ -261,3 +263,13 @@ def test_promise_of_another_process_is_kept(pool, tmp_path):
     source.epoch = epoch  # The superseded run continues.
     source.finish_recovery()
     assert store_update(first, known) == first.read_log() == promised
+
+
+async def test_change_is_reported_as_final_only_if_the_log_has_it(pool, credentials, tmp_path):
+    async with PoolClient(credentials) as client:
+        assert await store_log(client, tmp_path, Role.ADMINISTRATOR) is Durability.FINAL
+        pool.log.begin_recovery()  # The stored log is still final, but a revocation would not be in it.
+        assert await store_log(client, tmp_path, Role.ADMINISTRATOR) is Durability.NODES
+        pool.log.final_index = 1
+        pool.log.finish_recovery()
+        assert await store_log(client, tmp_path, Role.ADMINISTRATOR) is Durability.THIS_WITNESS

@@ -18,7 +18,7 @@ from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.client.credentials import load_credentials
 from coframe.client.network_settings import NetworkSettings, build_client_options, load_network_settings
 from coframe.client.transport import ClientOptions, PoolClient
-from coframe.client.witness import store_log
+from coframe.client.witness import Durability, store_log
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity, Role
 from coframe.protocol.rounds import Revision
@@ -26,6 +26,17 @@ from coframe.site.enrollment import complete_key_change
 
 RETRY_TIMEOUT_S = 15.0
 FINALITY_TIMEOUT_S = 2.0
+DURABILITY_MESSAGES = {
+    Durability.FINAL: "The sites have stored the change, so no restore or snapshot can undo it.",
+    Durability.THIS_WITNESS: (
+        "Too few sites have stored the change so far. Until they have, a restore or a snapshot keeps it only if a "
+        "command runs with {directory} before the pool resumes."
+    ),
+    Durability.NODES: (
+        "The pool is recovering, so only the nodes' disks have the change. Repeat the command once the pool has "
+        "resumed."
+    ),
+}
 
 T = TypeVar("T")
 
@@ -81,17 +92,12 @@ def run_with_log(directory: Path, operation: Callable[[PoolClient], Awaitable[T]
     async def run_operation(client: PoolClient) -> T:
         result = await operation(client)
         try:
-            is_final = await store_log(client, directory, Role.ADMINISTRATOR, FINALITY_TIMEOUT_S * awaits_sites)
+            durability = await store_log(client, directory, Role.ADMINISTRATOR, FINALITY_TIMEOUT_S * awaits_sites)
         except (CoframeError, OSError) as error:
             click.echo(f"warning: the change is made, but {directory} has no copy of it: {error}", err=True)
         else:
-            if awaits_sites and is_final:
-                click.echo("The sites have stored the change, so no restore or snapshot can undo it.", err=True)
-            elif awaits_sites:
-                message = (
-                    "Too few sites have stored the change so far. Until they have, a restore or a snapshot keeps it"
-                )
-                click.echo(f"{message} only if a command runs with {directory} before the pool resumes.", err=True)
+            if awaits_sites:
+                click.echo(DURABILITY_MESSAGES[durability].format(directory=directory), err=True)
         return result
 
     return run_with_client(directory, run_operation)

@@ -5,6 +5,7 @@ import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from enum import Enum, auto
 from functools import partial
 from pathlib import Path
 from typing import Self
@@ -42,6 +43,14 @@ Supplier = Callable[[PoolClient, RecoveryNeeds], Awaitable[None]]
 logger = structlog.get_logger()
 
 
+class Durability(Enum):
+    """Who has the changes that the pool has acknowledged so far."""
+
+    NODES = auto()  # A recovering pool holds a revocation or a pause outside its log.
+    THIS_WITNESS = auto()
+    FINAL = auto()
+
+
 class Witness:
     """``async with Witness(client, file)`` follows the log in the background. Without a file, nothing is durable.
 
@@ -53,6 +62,7 @@ class Witness:
         self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
         self.changes = Notifier()
         self.supply_lock = asyncio.Lock()  # Held while headers or weights are uploaded.
+        self._is_recovering = False  # As of the newest reply.
         self._client, self._file, self._supply_data = client, file, supply_data
         monitor = client.connection.monitor
         options = dataclasses.replace(
@@ -93,6 +103,20 @@ class Witness:
         while await self._exchange_report(0):
             pass
 
+    async def wait_for_finality(self, timeout_s: float) -> Durability:
+        """Store the pool's present log, and wait up to ``timeout_s`` until it is final."""
+        deadline = time.monotonic() + timeout_s
+        await self.synchronize_log()
+        if self._is_recovering or self.log.head is None:
+            return Durability.NODES
+        epoch, index = self.log.head.message.position
+        while 0 < self.log.final_index < index and time.monotonic() < deadline:  # At 0, no site is a witness yet.
+            await asyncio.sleep(MIN_POLL_INTERVAL_S)
+            await self.synchronize_log()
+        if self.log.final_index < index:
+            return Durability.THIS_WITNESS
+        return Durability.FINAL if self.get_epoch() == epoch else Durability.NODES  # A recovery can replace the entry.
+
     async def fetch_current_log(self) -> None:
         """Like ``synchronize_log``, but wait through an outage, and keep the stored log if the pool's is refused."""
         with suppress(RefusalError, LogConflictError):
@@ -121,6 +145,7 @@ class Witness:
         log, supplied = self.log, self._supplied
         update = await self._send_report(wait_ms)
         await self._store_update(update)
+        self._is_recovering = update.is_recovering
         if update.is_log_requested:
             await self._upload_log()
             await asyncio.sleep(MIN_POLL_INTERVAL_S)  # The node may not have seen the upload yet.
@@ -174,24 +199,16 @@ class Witness:
         self.changes.notify()
 
 
-async def store_log(client: PoolClient, directory: Path, role: Role, finality_timeout_s: float = 0.0) -> bool:
-    """Durably store the entries of every change that ``client`` has made, so that it can give them to a recovery.
-
-    Return whether they are final within ``finality_timeout_s``. An auditor keeps no log.
-    """
-    if role not in LOG_FILE_NAMES:
-        return False
-    witness, deadline = Witness(client, LogFile(directory, role)), time.monotonic() + finality_timeout_s
+async def store_log(client: PoolClient, directory: Path, role: Role, finality_timeout_s: float = 0.0) -> Durability:
+    """Durably store the entries of every change that ``client`` has made, so that it can give them to a recovery."""
+    if role not in LOG_FILE_NAMES:  # An auditor keeps no log.
+        return Durability.NODES
+    witness = Witness(client, LogFile(directory, role))
     try:
-        await witness.synchronize_log()
-        index = 1 if witness.log.head is None else witness.log.head.message.index
-        while 0 < witness.log.final_index < index and time.monotonic() < deadline:  # At 0, no site is a witness yet.
-            await asyncio.sleep(MIN_POLL_INTERVAL_S)
-            await witness.synchronize_log()
-        return witness.log.final_index >= index
+        return await witness.wait_for_finality(finality_timeout_s)
     except RefusalError as error:
         if error.reason != Reason.NOT_FOUND:  # A pool of an earlier release has no log before `coframe pool upgrade`.
             raise
-        return False
+        return Durability.NODES
     finally:
         await witness.close()

@@ -7,10 +7,10 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
-from coframe.client.witness import Witness
+from coframe.client.witness import Durability, Witness
 from coframe.node.recovery import finality
 from coframe.protocol.encoding import decode_message
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
@@ -150,14 +150,12 @@ class RecoverySchedule:
                 await witness.fetch_current_log()
                 result = await operation(client)
                 discontinuity_count = len(self._checker.discontinuities)
-                await witness.fetch_current_log()
-                if operation == self._revoke and result:
-                    index = witness.log.head.message.index
-                    while witness.log.final_index < index:
-                        await asyncio.sleep(0.1)
-                        await witness.fetch_current_log()
-                    if discontinuity_count == len(self._checker.discontinuities):
-                        self._checker.revoked_names.add(result)
+                durability = Durability.NODES
+                with suppress(UnavailableError):
+                    durability = await witness.wait_for_finality(ABSENCE_S * (operation == self._revoke))
+                is_revoked = operation == self._revoke and durability is Durability.FINAL
+                if is_revoked and discontinuity_count == len(self._checker.discontinuities):
+                    self._checker.revoked_names.add(result)
 
         process = Process("admin", SITE_HOST)
         self._commands.append((process, task := process.start_task(run_command())))
