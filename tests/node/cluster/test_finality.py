@@ -9,10 +9,14 @@ from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.http_session import create_session
 from coframe.node.dashboard.metrics import render_metrics
+from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE
+from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.site.evidence import load_evidence
+from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_backup import run_command
+from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -59,3 +63,28 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
         assert [entry.revision for entry in await pool.run_round(3, "de")] == [3, 3]
         assert ("discontinuity" in await run_command(pool_path, "status")) != do_witnesses_return
         assert not any(load_evidence(site.store.directory) for site in pool.sites.values())
+
+
+async def test_restore_from_before_a_snapshot_entry_takes_the_headers_from_the_sites(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        client = pool.administrator
+
+        async def has_compacted_revisions() -> bool:
+            return not any(entry.revision for entry in pool.sites["a"].witness.log.entries)
+
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await write_backup(client, pool_path.parent / "backup")
+            for round_number in (2, 3, 4):
+                await pool.run_round(round_number)
+            published = [signed.message for signed in await client.list_revisions()]
+            for _ in range(MIN_COMPACTED_SIZE // ROUND_BLOCK_SIZE):
+                await client.put_settings(await client.get_settings())
+
+            await wait_until(has_compacted_revisions)
+        async with restore_cluster(pool):
+            status = await recover_pool(pool, "a")
+            assert (status.backup_revision, status.head_revision, status.weights_revision) == (1, 4, 4)
+            assert (await pool.run_round(5))[0].revision == 5
+            assert [signed.message for signed in await client.list_revisions()][:-1] == published
