@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from coframe.node.api.log_routes import select_entries
 from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.finality import needs_snapshot
-from coframe.node.recovery.inputs import adopt_segment
+from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.recovery.mode import RepliesCounted
 from coframe.node.recovery.pool_log import RecoveringError
@@ -157,6 +157,20 @@ async def test_recovering_pool_appends_nothing(store, ledger):
         await Membership(ledger).revoke_members([SITE.name])
     assert await ledger.log.transact({}, {"keys/trust": b"1"}, event="keys_changed", is_allowed_in_recovery=True)
     assert (await ledger.get_member(SITE.name), ledger.log.state.tail.index) == (SITE, 2)
+
+
+async def test_revocation_during_a_recovery_applies_at_once_and_to_the_adopted_log(create_store, store, ledger):
+    await Membership(ledger).put_members([SITE])
+    old = Ledger(old_store := await create_store("old", await store.get_prefix("")))  # It has no data key yet.
+    await Membership(ledger).rotate_key(SITE, "4" * 64)
+    change = HeldChange(ADMINISTRATOR.public_key, (SITE.name,))
+    assert not await hold_change(old.log, change)
+    await begin_recovery(old_store)
+    assert await hold_change(old.log, change) and (await old.get_member(SITE.name)).is_revoked
+    await adopt_segment(old_store, old.log, await read_segment(ledger))
+    resumed = await resume_pool(old_store)
+    assert await resumed.get_member(SITE.name) == replace(SITE, public_key="4" * 64, is_revoked=True)
+    assert await replay_log(resumed) == await resumed.log.read_logged_records()
 
 
 async def test_adopted_log_replaces_an_abandoned_suffix(create_store, store, ledger):

@@ -13,8 +13,7 @@ from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
-from coframe.node.api.recovery_routes import hold_change
-from coframe.node.recovery.inputs import HeldChange
+from coframe.node.recovery.inputs import HeldChange, hold_change
 from coframe.node.state.completed_requests import apply_once
 from coframe.node.state.membership import require_members
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
@@ -71,7 +70,9 @@ async def revoke_members(call: Call, caller: Member) -> None:
     if not (await call.context.ledger.log.refresh()).is_serving:
         require_members({member.name: member for member in await call.context.ledger.list_members()}, names)
         # Only a write of the members can ensure that another administrator remains.
-        if caller.name not in names and await hold_change(call, HeldChange(call.public_key, tuple(names))):
+        if caller.name not in names and await hold_change(
+            call.context.ledger.log, HeldChange(call.public_key, tuple(names))
+        ):
             return
     await _apply_once(call, partial(call.context.membership.revoke_members, names))
 
@@ -118,7 +119,7 @@ async def _hold_pause(call: Call, settings: PoolSettings) -> bool:
     is_pause = "pause" in call.request.query or current.last_round is None
     if not is_pause or replace(settings, last_round=current.last_round, generation=current.generation) != current:
         return False
-    return await hold_change(call, HeldChange(call.public_key, last_round=settings.last_round))
+    return await hold_change(call.context.ledger.log, HeldChange(call.public_key, last_round=settings.last_round))
 
 
 async def put_settings(call: Call, _: Member) -> PoolSettings:

@@ -12,9 +12,7 @@ from coframe.node.api.log_routes import require_witness
 from coframe.node.recovery.inputs import (
     HEADER_PREFIX,
     WEIGHTS_PREFIX,
-    HeldChange,
     adopt_segment,
-    build_held_record,
     store_inputs,
 )
 from coframe.node.recovery.log_state import LogState
@@ -137,14 +135,6 @@ async def upload_weights(call: Call, member: Member) -> None:
     if await find_missing_weights() is not None:
         # A site sees no progress while its send buffer drains into a slow link, or while it waits for a permit.
         await wait_with_interim_replies(call.request, receive_weights())
-
-
-async def hold_change(call: Call, change: HeldChange) -> bool:
-    """Return False if the pool is serving. Otherwise return once ``change`` has taken effect."""
-    if await store_inputs(call.context.ledger.log, build_held_record(change)) is None:
-        return False
-    await _wait_for_installation(call)
-    return True
 
 
 async def get_status(call: Call, _: Member) -> RecoveryStatus:

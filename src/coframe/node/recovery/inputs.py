@@ -104,6 +104,19 @@ async def store_inputs(log: PoolLog, records: Mapping[str, bytes]) -> LogState |
     return None
 
 
+async def hold_change(log: PoolLog, change: HeldChange) -> bool:
+    """Apply ``change`` to the stored records now, and to each adopted log later. Return False if the pool is serving.
+
+    It does not wait for an adoption: restored nodes cannot read the log until their keys are certified.
+    """
+    while not (state := await log.refresh()).is_serving:
+        stored = await log.read_logged_records()
+        puts = {key: value for key, value in apply_held_changes(stored, [change]).items() if stored.get(key) != value}
+        if await log.swap_state(state, state.apply_event(InputChanged()), puts | build_held_record(change)):
+            return True
+    return False
+
+
 async def read_held_changes(metadata: MetadataStore) -> list[HeldChange]:
     return [decode_message(value, HeldChange) for value in (await metadata.get_prefix(HELD_PREFIX)).values()]
 
