@@ -152,3 +152,18 @@ def test_node_reports_full_disks_only_after_a_majority_has_been_available(monkey
         clock.now_s += 2 * peers.FAILOVER_S
         group.record_capacity(has_capacity)
         assert group.is_full == expected
+
+
+def test_node_without_a_certified_key_ranks_last(monkeypatch):
+    settings, view = (
+        SimpleNamespace(node_index=0, node_count=3, majority=2),
+        SimpleNamespace(has_contact=True, is_stalled=False),
+    )
+    group = peers.Peers(settings, None, view, None, frozenset, has_certified_key=lambda: False)
+    heartbeats = {
+        0: group.build_heartbeat(),
+        1: peers.Heartbeat(True, False, True),
+        2: peers.Heartbeat(True, False, True),
+    }
+    monkeypatch.setattr(group, "get_available_nodes", lambda: heartbeats)
+    assert group.get_rank() == 2

@@ -29,7 +29,6 @@ from coframe.node.state.site_releases import read_site_releases
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.releases import RELEASE, get_release_order
@@ -115,29 +114,26 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
     nodes: list[NodeStatus] = []
     replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
     slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
+    keys = await context.runtime.key_store.read_status(settings.node_count)
+    uncertified = keys.list_uncertified_nodes()
     for index, (health, release) in enumerate(replies):
         url, is_slow = settings.get_api_url(index), index in slow_nodes
         release = RELEASE if index == settings.node_index else release  # Its core worker may not answer yet.
         if health is None or not health.is_available:
             nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow, release))
         else:
-            is_follower = is_slow or any(node.state == "leader" for node in nodes)
+            is_follower = is_slow or index in uncertified or any(node.state == "leader" for node in nodes)
             nodes.append(NodeStatus(index, url, "follower" if is_follower else "leader", health, is_slow, release))
-    nodes = _add_certificates(nodes, await context.runtime.key_store.read_status(settings.node_count))
+    nodes = [
+        replace(node, region=keys.get_region(node.index), has_certified_key=node.index not in uncertified)
+        for node in nodes
+    ]
     if was_switching or await is_pool_switching(context.runtime):
         return [_mark_switching_node(node) for node in nodes]
     return [
         replace(node, is_restarting=True)
         if node.is_slow and node.is_available and await has_node_started_recently(control, node.index)
         else node
-        for node in nodes
-    ]
-
-
-def _add_certificates(nodes: list[NodeStatus], keys: KeyStatus) -> list[NodeStatus]:
-    uncertified = keys.list_uncertified_nodes()
-    return [
-        replace(node, region=keys.get_region(node.index), has_certified_key=node.index not in uncertified)
         for node in nodes
     ]
 

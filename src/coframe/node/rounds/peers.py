@@ -59,6 +59,7 @@ class Heartbeat(Message, frozen=True):
     progress: NodeProgress = NodeProgress()
     has_api_worker: bool = True  # Without one, it serves no site and stores no piece for a peer.
     reaches_peer_ports: bool = True  # Of a majority. Otherwise it can store no submission.
+    has_certified_key: bool = True  # Without one, it cannot encrypt the log entry of a round's transition.
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
     monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
 
@@ -91,6 +92,7 @@ class Peers:
         get_suspected_nodes: Callable[[], frozenset[int]],
         has_api_worker: Callable[[], bool] = lambda: True,
         reaches_peer_ports: Callable[[], bool] = lambda: True,
+        has_certified_key: Callable[[], bool] = lambda: True,
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
@@ -108,6 +110,7 @@ class Peers:
         self._get_suspected_nodes = get_suspected_nodes
         self._has_api_worker = has_api_worker
         self._reaches_peer_ports = reaches_peer_ports
+        self._has_certified_key = has_certified_key
         self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
@@ -148,6 +151,7 @@ class Peers:
             self.progress,
             self._has_api_worker(),
             self._reaches_peer_ports(),
+            self._has_certified_key(),
         )
 
     def build_heartbeat_reply(self) -> Heartbeat:
@@ -192,7 +196,10 @@ class Peers:
     def get_rank(self) -> int | None:
         """Return the number of available nodes that precede this one, or None if this one is not available."""
         available, slow = self.get_available_nodes(), self.get_slow_nodes()
-        indices = sorted(available, key=lambda index: index in slow or available[index].is_stalled)
+        indices = sorted(
+            available,
+            key=lambda index: (not available[index].has_certified_key, index in slow or available[index].is_stalled),
+        )
         return indices.index(self.node_index) if self.node_index in indices else None
 
     def has_overdue_heartbeat(self) -> bool:

@@ -71,6 +71,7 @@ class CoreWorker:
             runtime.blobs.peers.get_lagging_votes,
             lambda: self._queues.has_api_worker(runtime.settings.node_index, time.monotonic()),
             runtime.blobs.peers.reaches_majority,
+            lambda: runtime.keys.is_certified,
         )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
