@@ -6,10 +6,10 @@
 
 **Cause.** That [marker](restore-limits.md) was the only evidence that the pool signs its backups.
 
-**Fix.** The backup's signed chain is evidence too, since only releases that sign run format 4. A backup needs its signature, or `--allow-unsigned`, if its first configuration or its head has that format. Its writer cannot replace revision 0, so this covers every pool that was created with format 4.
+**First fix.** A backup also needed its signature if its first configuration or its head had format 4. But in an upgraded pool, the writer could cut the history before that format, and the result equalled a real backup of 0.3.0.
 
-**Open.** For an upgraded pool without the marker, the writer can also cut the history before the first revision of format 4. The result equals a real backup of 0.3.0. Refusing every unsigned backup would close this, but a real backup of an earlier release would then not restore by the documented command. `tests/node/cluster/test_reconciliation.py::test_backup_with_altered_members_is_refused` has the expected failure, now with a pool of format 3.
+**Fix.** Every unsigned backup needs `--allow-unsigned`. The marker and the check of the format are deleted.
 
-**Test.** `tests/node/cluster/test_reconciliation.py::test_stripped_backup_of_format_4_is_refused_without_the_marker`.
+**Test.** `tests/node/cluster/test_reconciliation.py::test_backup_with_altered_members_is_refused`.
 
-**Cost.** None.
+**Cost.** A real backup of a release before 0.4.0 needs that option.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coframe.admin import key_changes
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pki import MAX_CROSS_CERTIFICATE_COUNT
 from coframe.admin.root_key import RootKeyFile, get_root_key_path
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
@@ -196,6 +197,14 @@ async def test_interrupted_rotations_can_be_repeated(pool: KeyPool, monkeypatch:
     summary = await pool.run_json_command("keys")
     assert (summary["root_number"], summary["key_set_number"]) == (3, 7)
     assert len(RootKeyFile(pool.root_key_path).record.seeds) == 1
+    assert (await pool.run_round(1))[0].revision == 1
+
+
+async def test_nodes_and_an_active_site_outlast_the_cross_certificates(pool: KeyPool):
+    for _ in range(MAX_CROSS_CERTIFICATE_COUNT + 1):
+        await pool.run_command("rotate-api-authority", pool.directory)
+        await pool.fetch_signer(0)
+    await pool.cluster.wait_until_ready(timeout_s=5)
     assert (await pool.run_round(1))[0].revision == 1
 
 

@@ -12,6 +12,7 @@ from typing import Self
 
 import aiohttp
 import psutil
+from msgspec.structs import replace
 
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, list_node_directories
@@ -22,10 +23,11 @@ from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses
-from coframe.node.keys.key_files import is_awaiting_certificate
+from coframe.node.keys.key_files import is_awaiting_certificate, read_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import is_listed, read_node_set, read_settings, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.members import PoolIdentity
 
 NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025
@@ -205,6 +207,14 @@ class LocalCluster:
         results = await asyncio.gather(*map(is_node_ready, node_indices))
         return {node_index for node_index, is_ready in zip(node_indices, results, strict=True) if is_ready}
 
+    def _load_identity(self) -> PoolIdentity:
+        """The nodes' certificates verify only through the last few API authorities."""
+        identity, chain = (
+            (directory := self.get_node_directory(0)).load_pool_record().identity,
+            read_trust_chain(directory),
+        )
+        return replace(identity, ca_certificate=chain.key_set.message.api_authority) if chain else identity
+
     async def wait_until_ready(
         self, node_indices: Iterable[int] | None = None, timeout_s: float = READY_TIMEOUT_S
     ) -> None:
@@ -213,7 +223,7 @@ class LocalCluster:
             node_indices = set(range(self.node_count)) - self._list_moved_nodes()
         pending = node_indices = set(node_indices)
         deadline = time.monotonic() + timeout_s
-        async with create_session(self.get_node_directory(0).load_pool_record().identity, None) as session:
+        async with create_session(self._load_identity(), None) as session:
             while pending := pending - await self._find_ready_nodes(session, pending):
                 for node_index in pending:
                     if self.get_process_id(node_index) is None:
