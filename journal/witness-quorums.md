@@ -78,6 +78,7 @@ A trial pool pays most. With a quorum of 1, any one site may be the only holder 
 - **A running pool that loses more than n − W witnesses for good stalls** until the root key signs a discontinuity. An automatic takeover would fork: disks from before it would resume with the old sites.
 - **Disks from before the first appointment** resume on an administrator's answer. If no command of that administrator has seen the appointment, and none of the appointed sites is online, other sites can start a second chain.
   The model has this fork as a test. Requiring R of the invited sites would close it, but would block every pool that restarts while its first sites are joining.
+- **Disks from before a discontinuity** can resume with the abandoned sites, if none of the others is online. The discontinuity says that the pool no longer waits for those sites; it cannot reach them.
 
 ## What a site waits for
 
@@ -86,3 +87,6 @@ a convincing proof of a fork; and each site would need a second round trip and f
 
 Openings and skips do not wait, or a lone site below the quorum would hang and never get its verdict. So a recovery can drop an opening, and reuse its number. A site then records that round as lost and
 takes part in its replacement. Two records for one round are evidence only within one epoch.
+
+A site keeps its log in one checksummed file, and rewrites it for each entry. An appended file would be cheaper, but a truncated one looks like an older log, and its site would then promise what it has lost.
+Not decoding an unchanged file again cut the CPU time of an entry from 6.8 to 4.7 ms at 0.7 MB, and from 23 to 13 ms at 3 MB (medians of 21, on a loaded machine).

@@ -67,10 +67,8 @@ def is_weights_replica(entry: RosterEntry) -> bool:
 
 def _is_reissued(known: Signed[RoundRecord], signed: Signed[RoundRecord]) -> bool:
     """A restored pool's placeholder for a lost round has no secret, and is no second record."""
-    return known.message != signed.message and ZERO_DIGEST not in (
-        known.message.secret_hash,
-        signed.message.secret_hash,
-    )
+    secret_hashes = known.message.secret_hash, signed.message.secret_hash
+    return known.message != signed.message and ZERO_DIGEST not in secret_hashes
 
 
 class PoolFollower:
@@ -81,11 +79,8 @@ class PoolFollower:
         self.store = SiteStore(directory)
         self.pool = PoolClient(credentials, options.client)
         head = self.store.state.head
-        log_file = LogFile(
-            directory,
-            Role.SITE,
-            head is not None and head.message.version >= FIRST_LOG_VERSION and head.message.number > 0,
-        )
+        has_had_log = head is not None and head.message.number > 0 and head.message.version >= FIRST_LOG_VERSION
+        log_file = LogFile(directory, Role.SITE, has_had_log)
         self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
         self.witness.on_conflict = self._save_log_conflict
         self.chain = ChainFollower(self.pool, self.store, self.witness)

@@ -1,0 +1,36 @@
+# Rollbacks in the deterministic simulator
+
+## The problem
+
+The [bounded model](witness-quorums.md) checks the quorum rules, and none of the code that applies them. A test on real processes takes about 15 s for one order of events. The simulator ran the real
+round logic in 0.4 core-seconds a schedule, but its checker assumed one history, and its metadata store could not go back.
+
+## What was built
+
+`tests/deterministic/recovery/` runs the real log, recovery procedure, API routes, `Witness` and restore records on 1, 3 or 5 nodes with 1 to 4 sites. A seed draws one or two outages of all nodes. In each, any
+subset of the nodes is rolled back or wiped, or a backup is restored. Each site is online, misses what the nodes lose, misses the recovery, or stays away until a discontinuity. One site of four can lose its log without saying so. The
+administrator revokes, enrolls and changes the quorum between the snapshot and the outage, and half of the second outages interrupt the first recovery.
+
+A second checker was simpler than teaching the first one about rollbacks. It remembers every entry and revision that was final in *any* run, and every revocation that a command reported as final, and requires them of each
+serving state. A receipt must end in a verdict or a lost round, unless its site was away. A schedule costs about 0.7 core-seconds.
+
+With R lowered to n − W, 9 of the first 100 seeds fork. The suite keeps that mutation.
+
+## What it found
+
+| Finding | Rate | Change |
+|---|---|---|
+| Two of three nodes return from snapshots, and the current node's metadata wins. Its slots name payloads that no node has, so the round could never publish. | 3 of 500 | Before: stuck until `pool abort`. After: `node/recovery/lost_payloads.py` aborts it. Reading all payloads in each recovery would have let the sites upload again, but would delay every ordinary restart. |
+| My first fix missed a round that was already closed at the restart, since it watched only the round's state. | 1 of 150 | It now starts when the pool resumes. |
+| `pool revoke` on a recovering pool said that the sites had stored the change. The nodes hold it outside the log, and the *old* log was final. | 9 of about 650 | Before: `return witness.log.final_index >= index`. After: `Durability.NODES` while the pool recovers, or if the epoch changes during the wait. |
+
+The last one is a wrong assurance that no model of the quorums could show. Porting the restore tests found another of that kind: a revert that a recovering pool refused was recorded as started, and its repetition took a recovered revision for its result.
+
+Two early "losses" were the simulator's own: my first stand-in for a restore kept a closed round without its slots, which no backup has. It now calls `build_initial_records`.
+
+## What it does not cover
+
+- etcd is one store, so no two runs of the nodes are live at once. Only the model has that. Founding and the guard against a minority of old disks are outside it too.
+- Every node is assumed to have its copy of the records and the weights before a rollback. Without that, a pool can resume and lack its roster or its last report; it then needs a restore.
+- The sites repeat their round as `SiteClient` does, but are not that class. `tests/site/test_witness.py` and `tests/node/cluster/` run the real one.
+- No snapshot from before a discontinuity starts after it, and an administrator's command has always seen the first appointment. Both are [known limits](witness-quorums.md#what-remains).
