@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.cli.pool.members import change_members
 from coframe.node.api.admission import Admission
@@ -151,6 +152,11 @@ async def test_repeated_bad_uploads_reach_the_byte_limit(tmp_path):
             await site.submit_payload(commitment, bytes(PAYLOAD_SIZE))
 
 
+def remove_signature(status):
+    """Each node signs a receipt with its own key."""
+    return replace(status, receipt=status.receipt.message)
+
+
 async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
     async with start_api_pool(tmp_path, node_count=3) as pool:
         (site,) = await pool.enroll_members("site")
@@ -162,7 +168,9 @@ async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
         for index in range(3):
             for node_index in range(3):
                 site.connection.select_node(node_index)
-                assert await site.submit_payload(commitment, PAYLOAD) == statuses[-1]
+                assert remove_signature(await site.submit_payload(commitment, PAYLOAD)) == remove_signature(
+                    statuses[-1]
+                )
                 with expect_refusal(Reason.CONFLICTING_COMMITMENT):
                     await site.send_commitment(build_commitment(site, record, PAYLOAD))
                 if index:

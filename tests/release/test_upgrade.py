@@ -11,6 +11,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.admin import key_changes
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.formats.version1.extension import extend_model
@@ -240,3 +241,17 @@ async def test_interrupted_creation_of_the_root_can_be_repeated(pool, monkeypatc
         await pool.upgrade_site()
         await pool.upgrade_format()
         assert (await pool.publish_round(3)).number == 3 and pool.site.pool.trust_root.trust_version == (1, 1)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_upgrade_succeeds_if_its_witness_sends_the_first_chain(pool, monkeypatch):
+    fetch_key_status = key_changes.fetch_key_status
+
+    async def fetch_status_and_send_chain(client):
+        status = await fetch_key_status(client)
+        await client.get_head()  # A signature of the shared key makes the client send its chain, if it has one.
+        return status
+
+    monkeypatch.setattr(key_changes, "fetch_key_status", fetch_status_and_send_chain)
+    async with pool.run_node():
+        assert json.loads(await pool.run_command("upgrade", "--json"))["root_fingerprint"] is not None
