@@ -94,10 +94,9 @@ def test_report_is_signed_and_equals_the_evaluation(pool: LivePool, sites: dict[
     arguments = "site", "evaluate", 1, "-d", sites["tilted"], "--json"
     (expected,) = json.loads(invoke_command(*arguments))
     assert json.loads(invoke_command(*arguments, "--data", sites["tilted"] / "logs.hdf5")) == [expected]
-    assert (score.one_step / Q16_ONE, score.rotated / Q16_ONE) == (
-        expected["one_step_ratio"],
-        expected["rotated_ratio"],
-    )
+    # The command scores every window, and the daemon 4,096 random transitions.
+    ratios = expected["one_step_ratio"], expected["rotated_ratio"]
+    assert (score.one_step / Q16_ONE, score.rotated / Q16_ONE) == pytest.approx(ratios, rel=0.03)
     (selected,) = json.loads(invoke_command(*arguments, "--episodes", "*"))
     assert (expected["is_held_out"], selected["is_held_out"]) == (True, False)
 
