@@ -197,7 +197,9 @@ def check_summaries(record: Record) -> Iterator[str]:
         if config["version"] >= 3:
             if history["penalties"]:
                 yield f"round {number}: the record names penalized sites"
-            history = history | {"penalties": report["penalties"]}
+            if "shares" in history:
+                yield f"round {number}: the record holds the sites' shares"
+            history = history | {name: report[name] for name in ("penalties", "shares") if name in report}
         if previous_review is not None and history != previous_review["history"]:
             yield f"round {number}: the record's history is not that of the previous report"
 

@@ -1,11 +1,11 @@
-"""The review of format version 5, on made-up sketches."""
+"""The review of format version 5, mostly on made-up sketches."""
 
 import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.review import MIN_WEIGHTED_COUNT
+from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements
 from coframe.aggregation.sketches import SKETCH_RMS
 from coframe.formats.version5 import VERSION_5_COMBINING as RULES
 from coframe.protocol.gate_config import (
@@ -20,7 +20,9 @@ from coframe.protocol.gate_config import (
     UpdateEffect,
 )
 from coframe.protocol.rounds import Verdict
+from coframe.simulation.federation import Federation
 from tests.administration.synthetic_reports import build_report, build_verdict
+from tests.known_issues.pools import create_definition, create_site
 
 LIMITS = GateConfig(clip_norm=1000, review=ReviewPolicy())
 EFFECT = 400
@@ -105,3 +107,16 @@ def test_round_below_its_quorum_changes_no_penalty():
     review = RULES.review_result(LIMITS, RULES.review_deltas(LIMITS, history, verdicts), verdicts, None)
     assert review.history.penalties == history.penalties
     assert all(comparison.evidence is UNSET for comparison in review.comparisons.values())
+
+
+def test_low_agreement_earns_no_penalty_once_the_honest_deltas_no_longer_agree():
+    """The offsets of a converged pool sum to zero, so its agreements are negative."""
+    agreements = [-Q16_ONE // 12] * 8 + [-Q16_ONE // 6] * 2
+    assert _rate_agreements(agreements) == [0] * 10
+
+
+@pytest.mark.slow
+def test_ten_honest_sites_keep_their_reputation_as_the_pool_converges():
+    federation, sites = Federation(create_definition(5), 1, 1), [create_site(seed) for seed in range(10)]
+    verdicts = [verdict for _ in range(10) for verdict in federation.run_round(sites).verdicts]
+    assert np.mean([verdict.measurements.reputation for verdict in verdicts]) > 0.95 * FULL_WEIGHT

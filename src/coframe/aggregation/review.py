@@ -38,12 +38,13 @@ from coframe.protocol.rounds import Verdict
 
 MIN_COMPARED_COUNT = 3
 MIN_WEIGHTED_COUNT = 8  # The medians of fewer deltas vary too much to lower a weight.
-# Q16. Honest agreements fall to about 0 as the model converges, so this margin is added before two are divided.
+# Q16. A site with little data has a low agreement, so this margin is added before two are divided.
 AGREEMENT_MARGIN = Q16_ONE * 5 // 32
+MIN_MEDIAN_AGREEMENT = Q16_ONE // 8
 REVERSAL_MARGIN = Q16_ONE // 4
-SPREAD_FACTOR = 4  # Each margin is at least this many median deviations.
+AGREEMENT_SPREAD_FACTOR, REVERSAL_SPREAD_FACTOR = 4, 3  # Each margin is at least this many median deviations.
 # A penalty counts halvings of the weight. It rises by the slope for each 1.0 that a ratio lies beyond its limit.
-MINIMUM_SLOPE, MAX_MINIMUM_PENALTY = 24, 5 * Q16_ONE
+MINIMUM_SLOPE, MAX_AGREEMENT_PENALTY = 24, 5 * Q16_ONE
 OVERSHOOT_SLOPE, MAX_OVERSHOOT_PENALTY = 3, 4 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
@@ -96,11 +97,16 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
 
 
 def _rate_agreements(agreements: Sequence[int]) -> list[int]:
-    """Return the Q16 penalty for less than half of the median agreement."""
-    median = statistics.median_low(agreements)
-    margin = max(AGREEMENT_MARGIN, SPREAD_FACTOR * _compute_spread(agreements, median))
-    ratios = ((agreement + margin) * Q16_ONE // (max(median, 0) + margin) for agreement in agreements)
-    return [min(max(MINIMUM_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_MINIMUM_PENALTY) for ratio in ratios]
+    """Return the Q16 penalty for less than half of the median agreement.
+
+    Near convergence the honest offsets sum to zero. A penalty would then move the model away from its site, which
+    lowers that site's agreement further.
+    """
+    if (median := statistics.median_low(agreements)) < MIN_MEDIAN_AGREEMENT:
+        return [0] * len(agreements)
+    margin = max(AGREEMENT_MARGIN, AGREEMENT_SPREAD_FACTOR * _compute_spread(agreements, median))
+    ratios = ((agreement + margin) * Q16_ONE // (median + margin) for agreement in agreements)
+    return [min(max(MINIMUM_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_AGREEMENT_PENALTY) for ratio in ratios]
 
 
 def _measure_reversals(sketches: Sequence[bytes], previous_sketch: bytes | UnsetType) -> list[int]:
@@ -113,8 +119,8 @@ def _measure_reversals(sketches: Sequence[bytes], previous_sketch: bytes | Unset
 def _rate_reversals(reversals: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for undoing the previous update much more than the median delta does."""
     median = statistics.median_high(reversals)
-    limit = max(0, median) + max(REVERSAL_MARGIN, SPREAD_FACTOR * _compute_spread(reversals, median))
-    return [min(max(MINIMUM_SLOPE * (reversal - limit), 0), MAX_MINIMUM_PENALTY) for reversal in reversals]
+    limit = max(max(0, median) + REVERSAL_MARGIN, median + REVERSAL_SPREAD_FACTOR * _compute_spread(reversals, median))
+    return [max(MINIMUM_SLOPE * (reversal - limit), 0) for reversal in reversals]
 
 
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:

@@ -31,7 +31,7 @@ def build_open_report(report: RoundReport) -> RoundReport:
 
     The penalties of the round's own sites stay, since they decide its weights. A version 2 record shows all penalties.
     """
-    redacted = replace(report, standings={}, shares=UNSET, refused_attempts=report.refused_attempts and UNSET)
+    redacted = replace(report, standings={}, refused_attempts=report.refused_attempts and UNSET)
     if report.penalties is not UNSET:
         participants = {submission.participant for submission in report.submissions}
 
@@ -40,7 +40,7 @@ def build_open_report(report: RoundReport) -> RoundReport:
 
         redacted = replace(redacted, penalties=select_penalties(report.penalties))
         if (review := report.review) is not UNSET:
-            history = replace(review.history, penalties=select_penalties(review.history.penalties), shares=UNSET)
+            history = replace(review.history, penalties=select_penalties(review.history.penalties))
             redacted = replace(redacted, review=replace(review, history=history))
     if redacted == report:
         return report

@@ -4,7 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
+from coframe.aggregation.shares import select_shares
 from coframe.formats import get_round_format
 from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.challenges import derive_challenge_key
@@ -176,7 +178,7 @@ def check_succession(
         )
         if not (has_old_model and record.best_revision == record.base_revision):
             require_equal("the best revision", record.best_revision, best.number)
-    _check_gate_history(report.get_private_record(), previous)
+    _check_gate_history(report.get_private_record(), previous, config)
     check_previous_update(record, previous.revision if previous else None)
     standings = get_round_format(record.version).records.update_standings(
         previous.standings if previous else {}, record.round_number, report.submissions
@@ -185,8 +187,9 @@ def check_succession(
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))
 
 
-def _check_gate_history(record: RoundRecord, previous: RoundReport | None) -> None:
+def _check_gate_history(record: RoundRecord, previous: RoundReport | None, config: PoolConfig) -> None:
     actual, expected = record.get_history(), previous.get_next_history() if previous else GateHistory()
+    expected = replace(expected, shares=select_shares(config, expected))
     if record.is_revert:
         require_equal("the state before the revert", record.before_revert, build_pre_revert_state(previous))
         if previous is not None:

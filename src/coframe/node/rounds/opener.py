@@ -9,6 +9,7 @@ import structlog
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.aggregation.shares import select_shares
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.formats import get_round_format
@@ -188,7 +189,7 @@ class Opener:
             challenge_key=derive_challenge_key(config.version, secret),
             version=config.version,
             node_urls=self._runtime.identity.node_urls,
-            history=history,
+            history=replace(history, shares=select_shares(config, history)),
         )
         record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
         is_revert = settings.revert_to is not None
