@@ -37,7 +37,7 @@ def check_roster(stepped: SteppedPool, expected_names: list[str], expected_quoru
 
 
 def read_log(path: Path) -> Json:
-    log: Json = json.loads(path.read_bytes())["payload"]
+    log: Json = json.loads(path.read_bytes())["content"]
     return log
 
 
