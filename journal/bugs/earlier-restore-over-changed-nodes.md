@@ -1,5 +1,7 @@
 # A restore by 0.3.0 does not start over a machine whose nodes have changed
 
+**Since 0.5.0.** [The founding handshake](../pool-founding.md) has replaced these files, and a node refuses a state that it cannot order. The rest of this entry describes 0.4.0.
+
 - **Found by:** a model testing `524f070`. **Open.**
 - **How it shows:** a pool grows from 1 to 3 nodes. The `pool restore` of 0.3.0 writes new directories, which are copied over the surviving ones and started with 0.4.0.
   If all three survive, they resume their old logs and drop the restore, and `pool reconcile` says that the pool was not restored (three runs).

@@ -1,5 +1,7 @@
 # A restored node accepted state from before the restore
 
+**Since 0.5.0.** [The founding handshake](../pool-founding.md) has replaced these files, and a node refuses a state that it cannot order. The rest of this entry describes 0.4.0.
+
 **IDs:** operations 8, cluster 8. **Found by:** a model testing the operations; the second by the developers.
 
 **How it showed.** Installed over a surviving machine's directory, a restored node spread the old `nodes.json`, or SQLite applied the old log to its database. A volume of 0.2.0 from before the restore was accepted too.

@@ -1,5 +1,7 @@
 # A reinstalled minority of a grown pool founded a second pool
 
+**Since 0.5.0.** [The founding handshake](../pool-founding.md) has replaced these files, and a node refuses a state that it cannot order. The rest of this entry describes 0.4.0.
+
 - **ID:** operator-g 4. **Found by** a model testing the operator's tools.
 - **How it showed:** a pool grew from 3 to 7 nodes. Nodes 0 to 2 were installed again from `pool/node-I` while the others were paused. They founded an empty cluster, and the nodes then served two chains.
 - **Cause:** the guard believed three `first-start` files, although the directories' node set had the request to grow, which only a running pool accepts.

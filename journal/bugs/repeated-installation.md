@@ -1,5 +1,7 @@
 # Installing the node directories again erased the pool's metadata
 
+**Since 0.5.0.** [The founding handshake](../pool-founding.md) has replaced these files, and a node refuses a state that it cannot order. The rest of this entry describes 0.4.0.
+
 - **ID:** operator-g 1. **Found by** a model testing the operator's tools.
 - **How it showed:** an operator copied `pool/node-I` over each node again, or reinstalled the machines and attached their intact volumes. After the next restart of all nodes, the pool was at revision 0
   without sites, and signed a second revision 1. A restored single node deleted its database, and returned to the backup.

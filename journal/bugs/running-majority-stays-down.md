@@ -1,4 +1,6 @@
-# A running majority stays down while a node is away (open)
+# A running majority stays down while a node is away
+
+**Since 0.5.0.** Fixed by [removing the absent node's voter](../restart-beside-absent-node.md), unless the second node crashes before that. The rest of this entry describes 0.4.0.
 
 **IDs:** cluster 9. **Found by:** the developers; a model testing the stored data reproduced it.
 

@@ -1,5 +1,7 @@
 # A node with a wrong archive answered `not_found` for evicted blobs
 
+**Since 0.5.0.** The pool's marker names the newest ended round at an eviction, and is in the pool log, so an outdated copy and a restored pool's wrong archive are found. A recovering pool evicts nothing and counts no loss. One node on a fresh copy can stop the others' eviction until the archives are merged; that was accepted, since those blobs are then only in the copy. A marker for each eviction would add three to nine log entries to each round. A copy that is made after the newest marker of a round, or that copies the marker before the blobs, still passes until the next one. The rest of this entry describes 0.4.0.
+
 **Found by:** the model that fixed [the case without an archive](replacement-without-archive.md), from reading. A reviewing model reproduced it.
 
 **How it showed.** One of three nodes had another S3 location than the others' archive. It answered `not_found` for a blob that they could serve, and a client does not ask a second node after that.

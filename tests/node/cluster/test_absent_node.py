@@ -1,12 +1,16 @@
 """One more node restarts while as many are down as the pool tolerates."""
 
+import shutil
+
 import pytest
 
+from coframe.admin.local_cluster import LocalCluster
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
 from tests.node.cluster.test_recovery import A, B, C, read_everywhere
+from tests.node.cluster.training_pool import TrainingPool
 
 
-async def wait_for_voter_count(cluster: MetadataCluster, expected_count: int) -> None:
+async def wait_for_voter_count(cluster: LocalCluster, expected_count: int) -> None:
     async def has_voter_count() -> bool:
         views = [status.voters for status in await cluster.fetch_member_statuses() if status]
         return all(view and len(view.urls) == expected_count for view in views)
@@ -60,3 +64,26 @@ async def test_a_survivor_that_missed_the_return_of_a_node_founds_nothing(pool_p
             await cluster.wait_until_ready([B], timeout_s=12)
         cluster.start_node(C)
         assert await read_everywhere(cluster, "record") == {b"value"}
+
+
+async def test_a_receipt_survives_an_old_disk_beside_an_absent_node(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        cluster.kill_node(C)
+        await wait_for_voter_count(cluster, 2)
+        cluster.pause_node(B)
+        old_disk_path = shutil.copytree(cluster.get_data_directory(B), pool_path.with_name("old-disk"))
+        cluster.resume_node(B)
+        await pool.allow_rounds(2)
+        site = pool.sites["a"]
+        status = await site.submit(await site.prepare_submission(await site.wait_for_round()))
+        cluster.kill_node(B)
+        shutil.rmtree(cluster.get_data_directory(B))
+        old_disk_path.rename(cluster.get_data_directory(B))
+        cluster.start_node(B)
+        await cluster.wait_until_ready([A, B])
+        await pool.wait_for_recovery()
+        assert (await site.pool.get_submission(2)).receipt.message == status.receipt.message
+        [entry] = await pool.run_round(2)
+        assert entry.revision == 2
