@@ -29,6 +29,11 @@ A silent one may be paused, and resumes faster than it rejoins, so it gets 20 s.
 
 ## Measurements
 
-MEASUREMENTS
+Three real nodes and three online sites, on four cores of a machine at a load of about 50. Each time runs from the second node's stop until a write succeeds after the recovery. Before, the pool never resumed.
+
+| Third node | Second node | Seconds |
+|---|---|---|
+| Killed | Killed and started | 3.3, 3.7, 3.7 |
+| Paused, so every probe of it takes its timeout | Stopped in order and started | 16.6, 18.0, 18.2 |
 
 The first test of the stale survivor also passed with the rule removed, because it waited for a log line that an earlier start had written. It now gives the wrong founding 12 s to happen, and fails without the rule.

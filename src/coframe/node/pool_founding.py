@@ -24,6 +24,7 @@ from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.record_file import CorruptFileError, read_record, write_record
 
+BIND_RETRY_DELAY_S = 5.0
 WAITING_MESSAGE = (
     "this node has no metadata. A new pool starts at its administrator's first command, such as `coframe pool status`. "
     "If the pool has run before, start its other nodes, or run `coframe pool restore` with a backup"
@@ -106,9 +107,15 @@ async def serve_founding(directory: NodeDirectory, settings: NodeSettings) -> No
     await runner.setup()
     try:
         ssl_context = directory.create_api_context() if settings.tls else None
-        site = web.TCPSite(runner, settings.api_bind_host, settings.address.api_port, ssl_context=ssl_context)
-        await site.start()
         while True:
-            await asyncio.Event().wait()
+            try:
+                await web.TCPSite(
+                    runner, settings.api_bind_host, settings.address.api_port, ssl_context=ssl_context
+                ).start()
+            except OSError as error:
+                log.error("api_port_unavailable", error=str(error))
+                await asyncio.sleep(BIND_RETRY_DELAY_S)
+            else:
+                await asyncio.Event().wait()
     finally:
         await runner.cleanup()

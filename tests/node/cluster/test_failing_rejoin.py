@@ -65,13 +65,12 @@ def failing_node(tmp_path, monkeypatch):
     )
     for module in (member_module, cluster_lock):
         monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=read_clock))
-    for name in ("check_cluster_version", "stop_pool_on_rollback", "fetch_node_set", "fetch_epoch", "pad_log"):
+    for name in ("check_cluster_version", "fetch_node_set", "fetch_epoch", "pad_log"):
         monkeypatch.setattr(member_module, name, AsyncMock())
     voter_urls = {address.etcd_peer_url for address in ADDRESSES[:3]}
     monkeypatch.setattr(member_module, "fetch_voter_urls", AsyncMock(return_value=voter_urls))
     monkeypatch.setattr(member_module, "EtcdGateway", SimpleNamespace(connect_tls=lambda *_: AsyncMock()))
     monkeypatch.setattr(member_module, "MemberChanges", build_member_changes)
-    monkeypatch.setattr(member_module, "find_newest_report_round", lambda _: 0)
     monkeypatch.setattr(asyncio, "to_thread", call_directly)
     node.member = EtcdMember(state, None, lambda: None)
     monkeypatch.setattr(node.member, "_verify_source", AsyncMock())

@@ -10,6 +10,7 @@ import pytest_asyncio
 
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, ValuePrefix
+from coframe.storage.metadata.sqlite import create_database
 from tests.deterministic.metadata import SimulatedEtcd, SimulatedMetadataStore
 from tests.deterministic.world import World
 from tests.node.cluster.metadata_cluster import MetadataCluster
@@ -28,6 +29,8 @@ async def stores(request, tmp_path_factory):
         if cluster.node_count > 1:
             cluster.start()
             await cluster.wait_until_ready()
+        else:
+            create_database(cluster.get_node_directory(0).database_path)
         async with cluster.open_store(0) as first, cluster.open_store(cluster.node_count - 1) as second:
             yield first, second
     finally:

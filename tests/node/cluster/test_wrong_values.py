@@ -131,7 +131,7 @@ def test_a_node_with_the_keys_of_another_pool_does_not_start(pool_path):
         create_pool(pool_path / name, build_untrained_definition(), 1)
     shutil.copytree(pool_path / "first/node-0/keys", pool_path / "second/node-0/keys", dirs_exist_ok=True)
     result = subprocess.run([*NODE_COMMAND, pool_path / "second/node-0"], capture_output=True, text=True, timeout=30)
-    assert "has the key of pool" in result.stderr
+    assert "expected the nodes of keys/secrets.json" in result.stderr
 
 
 @pytest.mark.parametrize(
