@@ -20,7 +20,6 @@ SLOW_PREFIXES = (
     "node/test_late_uploads.py",
     "node/test_membership.py",
     "node/test_reported_failures.py",
-    "node/test_resumed_answers.py",
     "node/test_revoked_reader.py",
     "node/test_route_guards.py",
     "node/test_slow_metadata.py",

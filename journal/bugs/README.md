@@ -440,7 +440,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass rounds 1 (round never closes without NAT hairpinning) | fixed | [own-address-stops-round-time](own-address-stops-round-time.md) | `node/test_control_address.py` |
 | second-pass rounds 2 (overload excuses a withheld answer) | open in part | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) | `deterministic/test_withheld_answers.py`, `protocol/test_standings.py`, `known_issues/test_withheld_answers.py`, `known_issues/test_old_formats.py` |
 | second-pass site 1 (one frozen camera) | fixed | [one-frozen-camera](one-frozen-camera.md) | `logs/test_camera_variety.py` |
-| second-pass site 2 (answers cannot resume) | fixed | [answers-cannot-resume](answers-cannot-resume.md) | `node/test_resumed_answers.py` |
+| second-pass site 2 (answers cannot resume) | fixed | [answers-cannot-resume](answers-cannot-resume.md) | `node/test_resumed_transfers.py` |
 | short clock steps, late writes | open in part | [short-clock-step-among-irregular-frames](short-clock-step-among-irregular-frames.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | site 1, configurations 5, site lead (genesis configuration) | fixed | [min-quorum-pinned-too-low](min-quorum-pinned-too-low.md) | `site/test_limits.py`, `site/test_enrollment.py` |
 | site 2, pilot 7 | fixed | [pending-delta-ignores-limits](pending-delta-ignores-limits.md) | `site/test_limits.py` |

@@ -10,6 +10,6 @@
 
 An earlier release's node reports no offset, and an earlier site asks for none. If a load balancer passes the rest to an earlier node, the hash fails, and the site sends whole answers from then on.
 
-**Test.** `tests/node/test_resumed_answers.py`
+**Test.** `tests/node/test_resumed_transfers.py`
 
 **Cost.** Two query parameters and one optional reply field. A site's partial answers can hold reserved space until the round ends.

@@ -16,7 +16,9 @@ from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
+from coframe.storage.blobs.ingest import MIRRORED_SEGMENT_COUNT
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
+from tests.storage.blobs.store_cluster import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -87,9 +89,15 @@ async def test_node_that_is_killed_at_nine_tenths_of_an_upload_costs_at_most_a_t
         exchanges, link = [], Link(uplink_mbit_s=2)
         wait_for_bytes, sent_size = link.uplink.wait_for_bytes, 0
 
+        def count_mirrored_bytes():
+            names = (path.name for path in tmp_path.glob("pool/*/data/blobs/working-v2/mirrors/*/*-*"))
+            return sum(int(name.split("-")[1]) for name in names)
+
         async def kill_node_and_wait(byte_count):
             nonlocal sent_size
             if sent_size < 0.9 * len(ANSWER) <= sent_size + byte_count:
+                # On a loaded machine, complete segments may still be on their way to the mirror.
+                await wait_until(lambda: count_mirrored_bytes() >= sent_size - len(ANSWER) // MIRRORED_SEGMENT_COUNT)
                 pool.cluster.kill_node(client.connection.node_index)
             sent_size += byte_count
             await wait_for_bytes(byte_count)

@@ -5,6 +5,7 @@ at offset 0 is replicated stripe by stripe while it arrives, and a resumed one o
 """
 
 import asyncio
+import mmap
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext, suppress
@@ -30,7 +31,7 @@ from coframe.storage.blobs.upload_scheduler import Permit
 READ_INTERVAL_S = 0.5  # After a pause of this length, what a sender has sent is stored and mirrored.
 # A stream is mirrored once it is this far behind FAST_SENDER_BYTES_PER_S. Any other is cheaper to send again.
 MIRROR_DELAY_S = 1.0
-MIRRORED_SEGMENT_COUNT = 32  # A node's death loses the segment that it receives, and those on their way to the mirror.
+MIRRORED_SEGMENT_COUNT = 16  # A node's death loses the segment that it receives, and those on their way to the mirror.
 MIN_SEGMENT_SIZE = 32 << 10
 BUFFER_BUDGET_BYTES = 24 << 20  # Streams without a permit divide this between them.
 # A sender that is slower than these allow passes its permit on.
@@ -81,7 +82,7 @@ class _Sender:
         size = STRIPE_SIZE if self.is_fast else BUFFER_BUDGET_BYTES // self._receiver.stream_count
         if self.needs_mirror:
             size = min(size, self._blob.size // MIRRORED_SEGMENT_COUNT)
-        return max(size, MIN_SEGMENT_SIZE) // MIN_SEGMENT_SIZE * MIN_SEGMENT_SIZE
+        return max(size - size % mmap.PAGESIZE, MIN_SEGMENT_SIZE)  # Direct I/O reads whole pages.
 
     async def fill_buffer(self, buffer: memoryview) -> memoryview:
         """Return the filled start of ``buffer``: less than all of it after a pause, a change of class or an error."""
