@@ -16,7 +16,7 @@ FULL_WEIGHT = 256
 SKETCH_LENGTH = 1024
 EFFECT_SKETCH_LENGTH = 256  # Version 3 appends this many values, for the change of the validation errors.
 MAX_COALITION_SHARE = FULL_WEIGHT * 3 // 4  # A delta to which the spectral filter leaves more is not in its group.
-DEFAULT_STEADY_SHARE_LIMIT = 256  # Larger pools showed no excess of floor plans; see journal/steady-shares.md.
+DEFAULT_STEADY_SHARE_LIMIT = 256  # Larger pools leak less, and would pay more; see journal/steady-shares.md.
 MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
