@@ -18,6 +18,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import CoframeError
 
+APPOINTMENT_DELAY_PER_MEMBER_S = 0.0005
 SNAPSHOT_DELAY_S = FAILOVER_S  # Between rounds, this lets the sites download the revision first.
 
 logger = structlog.get_logger()
@@ -94,7 +95,8 @@ class LogDriver:
             await self._log.refresh()
 
     async def _appoint_witnesses(self, _: LogState) -> None:
-        await asyncio.sleep(TICK_S)  # One pass covers a burst of joins or replies.
+        # One pass covers a burst of joins or replies. It reads every member, so a large pool makes fewer.
+        await asyncio.sleep(TICK_S + APPOINTMENT_DELAY_PER_MEMBER_S * self._finality.member_count)
         if (state := self._log.state).is_serving:
             await self._finality.appoint_witnesses(state, self._view.state)
 

@@ -52,6 +52,10 @@ class Finality:
         self._replies = replies
         self._members: tuple[bytes | None, list[Member]] | None = None  # With their membership version.
 
+    @property
+    def member_count(self) -> int:
+        return len(self._members[1]) if self._members else 0
+
     async def finalize_entries(self, state: LogState) -> None:
         if state.final_index == state.tail.index:
             return
