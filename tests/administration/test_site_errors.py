@@ -2,7 +2,8 @@
 
 import asyncio
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -10,11 +11,15 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.client.credentials import load_credentials
+from coframe.client.log_file import LogFile
+from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.error_reports import ERROR_REPORT_PATH, ERROR_REPORTS_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.members import Role
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
@@ -45,6 +50,23 @@ def sites(pool: LivePool) -> dict[str, Path]:
         (directory / "site.toml").write_text(settings)
     run_daemons(pool, sites)
     return sites
+
+
+@contextmanager
+def run_witnesses(pool: LivePool, directories: Iterable[Path]) -> Iterator[None]:
+    """Follow the log as the daemons of stopped sites would, without taking part in a round."""
+    stack = AsyncExitStack()
+
+    async def start_witnesses() -> None:
+        for directory in directories:
+            client = await stack.enter_async_context(PoolClient(load_credentials(directory)))
+            await stack.enter_async_context(Witness(client, LogFile(directory, Role.SITE)))
+
+    try:
+        pool.run_coroutine(start_witnesses())
+        yield
+    finally:
+        pool.run_coroutine(stack.aclose())
 
 
 def run_daemons(pool: LivePool, sites: dict[str, Path]) -> None:
@@ -147,7 +169,8 @@ def test_false_reports_change_no_verdict_or_revision_and_name_no_other_site(
     for name, ratio in zip(names, (0, 1000 * Q16_ONE), strict=True):
         assert put_report(pool, pool.add_site(name), HeldOutScore(1, ratio, ratio, ratio, 0))[0] < 300
     pool.run_command("revoke", *sites)
-    report = pool.run_round(names)
+    with run_witnesses(pool, sites.values()):  # They must store the appointment of their successors.
+        report = pool.run_round(names)
     findings = {error["site"]: error["finding"] for error in pool.run_json_command("explain")["site_errors"]}
     assert {site for site, finding in findings.items() if finding} == {"tilted", "complainer"}
     assert report.revision is not None and [item.verdict.refusal for item in report.submissions] == [None, None]
