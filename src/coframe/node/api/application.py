@@ -29,6 +29,7 @@ from coframe.node.api.releases import check_caller_release
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.entry_content import attribute_entries
+from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -125,6 +126,9 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 raise RefusalError(Reason.FORBIDDEN, message)
             if member.role is Role.SITE and route.path != TRUST_PATH:  # An upload would end without a receipt.
                 context.runtime.keys.require_certified_key()
+                # The log that the nodes are reading, which a restored node cannot do earlier, may revoke the caller.
+                if not route.admits_revoked and context.ledger.log.is_adopting:
+                    raise RecoveringError
             if route.requires_serving:
                 await context.ledger.log.require_serving()
             try:
