@@ -23,7 +23,10 @@ FORGE_ANSWERS = """
 from coframe.cli.main import main
 from coframe.client.transport import PoolClient
 send_answer = PoolClient.send_answer
-PoolClient.send_answer = lambda self, number, index, answer: send_answer(self, number, index, bytes(answer)[::-1])
+# Only the last answer: the site would refuse a challenge that follows an answer other than its own.
+PoolClient.send_answer = lambda self, number, index, answer: send_answer(
+    self, number, index, bytes(answer)[::-1] if index == 2 else answer
+)
 main()
 """
 
