@@ -67,6 +67,7 @@ With 3 nodes, three runs of each command took: `keys` 1.2 to 1.4 s, nearly all o
 - **A revoked leader** kept its rank, and failed to encrypt each entry. Small rounds took 1.7 to 2.7 s, against 0.6 to 0.8 s with its key. It now ranks last: 0.8 to 1.5 s, against 0.9 to 1.1 s.
 - **The node's key was first in `keys/`,** which the renewal of certificates tells the operator to replace. It moved to `signing/`.
 - **An offered key is on the disk too.** After an aborted rotation and a revocation, `nodes --wait` would have certified it. A revocation now covers the node's offer.
+- **A snapshot from before the upgrade stalled for good.** The nodes accepted a first chain only with the root that their own disk recorded. Now an administrator's request confirms it, and disks that offered none of its keys begin a recovery.
 - **A restored pool served a revoked site** from the backup's members, between the certification of its nodes and their reading of the log. Sites now wait for that reading.
 - **`pool upgrade` raced with its own witness,** which sent the first chain between the command's read and its write. The command then failed with `conflict`, although it had succeeded.
 - **A restored pool has only new keys,** and its sites hold log heads that only the old ones signed. Admitting every revoked key would let a thief supply a log. The key set lists the keys that were replaced during the recovery.

@@ -14,7 +14,7 @@ from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, 
 from coframe.client.credentials import confirm_root
 from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import encode_message
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import (
     FIRST_ROOT_PATH,
     KEY_REQUESTS_PATH,
@@ -120,13 +120,6 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
             raise CoframeError("the pool has no root key yet; run `coframe pool upgrade`")
         session = RootSession(client, file, status, chain)
         if chain != status.chain:
-            if status.chain is None and chain.origin is None:
-                try:
-                    await _sign_first_root(client, chain.roots[0].message)
-                except RefusalError as error:
-                    # The command's witness may have sent this chain since. For another chain, the next request fails.
-                    if error.reason is not Reason.CONFLICT:
-                        raise
             await client.request("PUT", TRUST_PATH, object, chain)
             session.status = await fetch_key_status(client)
         session.confirm_chain(chain)

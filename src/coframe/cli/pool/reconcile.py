@@ -18,6 +18,7 @@ from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.signatures import Signer
+from coframe.protocol.trust import TRUST_PATH
 from coframe.replay.explanation import format_names
 
 POLL_INTERVAL_S = 0.2
@@ -37,6 +38,8 @@ def reconcile_pool(
 
     async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
         deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
+        if client.trust_root.chain is not None and await client.fetch_trust_chain() is None:
+            await client.request("PUT", TRUST_PATH, object, client.trust_root.chain)  # The disks precede the upgrade.
         if (await fetch_recovery_status(client)).state != "serving":
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
         while (status := await fetch_recovery_status(client)).state != "serving":

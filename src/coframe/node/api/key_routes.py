@@ -10,7 +10,7 @@ from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.key_changes import FIRST_ROOT_PATH, KEY_REQUESTS_PATH, KEYS_PATH, KeyRequest, KeyStatus
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import MAX_CHAIN_SIZE, TRUST_PATH, RootStatement, TrustChain, UnconfirmedRootError
@@ -23,14 +23,14 @@ async def get_chain(context: ApiContext, _: web.Request) -> web.Response:
     return build_reply(context.runtime.keys.trust_root.chain)
 
 
-async def put_chain(call: Call, _: Member) -> None:
+async def put_chain(call: Call, member: Member) -> None:
     """The root's signatures authorize the change. Any member may bring a chain to a pool that has lost it."""
     chain, runtime = await call.read_message(TrustChain, MAX_CHAIN_SIZE), call.context.runtime
     was_certified = runtime.keys.is_certified
     try:
-        await runtime.key_store.adopt_chain(chain)
+        await runtime.key_store.adopt_chain(chain, is_confirmed=member.role is Role.ADMINISTRATOR)
     except UnconfirmedRootError as error:
-        message = "no administrator has confirmed the chain's first root; run `coframe pool upgrade`"
+        message = "only an administrator can give the pool its first chain, with `coframe pool upgrade` or `reconcile`"
         raise RefusalError(Reason.CONFLICT, message) from error
     if runtime.keys.trust_root.chain != chain:
         message = (

@@ -48,6 +48,11 @@ def find_superseding_epoch(report: WitnessReport, state: LogState) -> Epoch | No
     return None
 
 
+def may_lack_log(state: LogState) -> bool:
+    """Return whether a site may hold a later log that replaced keys signed. No site has witnessed era 0."""
+    return not state.is_serving or state.mode.epoch.era == 0
+
+
 def _is_current(report: WitnessReport, state: LogState) -> bool:
     return report.head is not None and report.head.message.entry_hash == state.tail.entry_hash
 
@@ -64,9 +69,9 @@ async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
     while (epoch := find_superseding_epoch(report, state := await log.refresh())) is not None:
         trust_root = context.runtime.keys.trust_root
         if report.promise is not None and report.promise.message.epoch == epoch:
-            pool_id = trust_root.verify_witness_message(report.promise, not state.is_serving).pool
+            pool_id = trust_root.verify_witness_message(report.promise, may_lack_log(state)).pool
         elif report.head is not None:
-            pool_id = trust_root.verify_witness_message(report.head, not state.is_serving).pool
+            pool_id = trust_root.verify_witness_message(report.head, may_lack_log(state)).pool
         if pool_id != trust_root.pool_id:
             raise RefusalError(Reason.FORBIDDEN, f"the report is of pool {pool_id}, expected {trust_root.pool_id}")
         if await log.swap_state(state, state.apply_event(Restarted(secrets.token_hex(32), epoch))):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
-from coframe.node.api.log_routes import require_witness
+from coframe.node.api.log_routes import may_lack_log, require_witness
 from coframe.node.recovery.inputs import (
     HEADER_PREFIX,
     WEIGHTS_PREFIX,
@@ -72,7 +72,7 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
             segment = await call.read_message(LogSegment, MAX_SEGMENT_SIZE)
             if not log.state.tail.is_behind(segment.head.message.position):
                 return
-            context.runtime.keys.trust_root.verify_witness_message(segment.head, not log.state.is_serving)
+            context.runtime.keys.trust_root.verify_witness_message(segment.head, may_lack_log(log.state))
             try:
                 check_segment(segment, context.runtime.identity.pool_id)
             except IntegrityError as error:

@@ -1,7 +1,7 @@
 """Keeps a process's keys, the node's key files and the pool's key records in step."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import replace
 
@@ -10,7 +10,8 @@ import structlog
 from coframe.node.keys.key_files import install_api_key_pair, read_trust_chain, save_trust_chain, update_node_keys
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory, reload_key_pairs
-from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.node.recovery.start import begin_recovery
+from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.key_changes import KeyOffer, KeyRequest, KeyStatus
 from coframe.protocol.signatures import Signed, Signer
@@ -19,7 +20,6 @@ from coframe.storage.metadata import MetadataStore
 
 KEY_PREFIX = "keys/"
 CHAIN_KEY = "keys/trust"
-FIRST_ROOT_KEY = "keys/first_root"  # The fingerprint of the root that the shared key has last signed.
 REQUEST_PREFIX = "keys/requests/"
 OFFER_PREFIX = "keys/offers/"
 RETRY_DELAY_S = 1.0
@@ -29,6 +29,16 @@ logger = structlog.get_logger()
 
 def _decode_chain(value: bytes | None) -> TrustChain | None:
     return None if value is None else decode_message(value, TrustChain)
+
+
+def _decode_offers(records: Mapping[str, bytes]) -> tuple[KeyOffer, ...]:
+    return tuple(decode_message(value, KeyOffer) for key, value in records.items() if key.startswith(OFFER_PREFIX))
+
+
+def _omit_known_keys(offers: tuple[KeyOffer, ...], chain: TrustChain) -> tuple[KeyOffer, ...]:
+    key_set = chain.key_set.message
+    known_keys = {*key_set.revoked_keys, *(node.keys.signing_key for node in key_set.nodes if node.keys)}
+    return tuple(offer for offer in offers if offer.keys.signing_key not in known_keys)
 
 
 class KeyStore:
@@ -80,42 +90,36 @@ class KeyStore:
                 logger.warning("key_file_not_written", error=str(error))
         return local.offer
 
-    async def adopt_chain(self, chain: TrustChain) -> bool:
-        """Verify and store ``chain``. Return False if the pool's chain is not older."""
+    async def adopt_chain(self, chain: TrustChain, is_confirmed: bool) -> None:
+        """Verify and store ``chain``, unless the pool's is not older. A first chain needs ``is_confirmed``."""
         while chain.trust_version > self.keys.trust_root.trust_version:
             records = await self.refresh_keys()
             current = self.keys.trust_root
-            if current.chain is None and FIRST_ROOT_KEY in records:
-                current = replace(current, fingerprint=records[FIRST_ROOT_KEY].decode())
-            if current.adopt_chain(chain) is not current:
-                is_stored = await self._metadata.transact(
-                    {key: records.get(key) for key in (CHAIN_KEY, FIRST_ROOT_KEY)}, {CHAIN_KEY: encode_message(chain)}
-                )
-                await self.refresh_keys()
-                if is_stored or self.keys.trust_root.chain == chain:
-                    return True
-        return False
+            if current.chain is None and is_confirmed:
+                current = replace(current, fingerprint=chain.list_fingerprints()[0])
+            if current.adopt_chain(chain) is current:
+                return
+            offers = _decode_offers(records)
+            if current.chain is None and _omit_known_keys(offers, chain) == offers:
+                # These disks have offered none of the chain's keys, so they are from before the upgrade.
+                await begin_recovery(self._metadata)
+            await self._metadata.transact({CHAIN_KEY: records.get(CHAIN_KEY)}, {CHAIN_KEY: encode_message(chain)})
+            await self.refresh_keys()
 
     async def sign_first_root(self, root: RootStatement) -> Signed[RootStatement]:
-        """Sign ``root`` with the key that the nodes share, and accept a first chain only with that root."""
-        key = self.keys.shared_key
-        if key is None or not await self._metadata.transact(
-            {CHAIN_KEY: None}, {FIRST_ROOT_KEY: hash_message(root).encode()}
-        ):
+        """Sign ``root`` with the key that the nodes share."""
+        await self.refresh_keys()
+        if self.keys.shared_key is None or self.keys.trust_root.chain is not None:
             raise RefusalError(Reason.CONFLICT, "the pool already has a root key")
-        return Signer(key).sign_message(root)
+        return Signer(self.keys.shared_key).sign_message(root)
 
     async def request_keys(self, request: KeyRequest) -> None:
         puts = {f"{REQUEST_PREFIX}{index}": request.request_id.encode() for index in request.node_indices}
         await self._metadata.transact({}, puts)
 
     async def read_status(self, node_count: int) -> KeyStatus:
-        offers = [decode_message(value, KeyOffer) for value in (await self._metadata.get_prefix(OFFER_PREFIX)).values()]
-        if (chain := self.keys.trust_root.chain) is not None:
-            key_set = chain.key_set.message
-            known_keys = {*key_set.revoked_keys, *(node.keys.signing_key for node in key_set.nodes if node.keys)}
-            offers = [offer for offer in offers if offer.keys.signing_key not in known_keys]
-        return KeyStatus(chain, tuple(offers), node_count)
+        offers, chain = _decode_offers(await self._metadata.get_prefix(OFFER_PREFIX)), self.keys.trust_root.chain
+        return KeyStatus(chain, _omit_known_keys(offers, chain) if chain else offers, node_count)
 
 
 @asynccontextmanager
