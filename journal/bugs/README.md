@@ -300,7 +300,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | model 10 | open | [old-format-limits](old-format-limits.md) | `known_issues/test_old_formats.py` |
 | model 11 | open in part | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
 | model 12 | open | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
-| model 15 | open | [restored-site-forgets-seeds](restored-site-forgets-seeds.md) | `site/test_limits.py` |
+| model 15 | fixed | [restored-site-forgets-seeds](restored-site-forgets-seeds.md) | `site/test_limits.py` |
 | model 16 | fixed | [portable-aes-timing](portable-aes-timing.md) | `audit/test_constant_time.py`, `audit/test_native.py` |
 | model 17, cluster 26 | fixed in format 4 | [replay-accepts-dropped-momentum](replay-accepts-dropped-momentum.md) | `administration/test_revert_records.py` |
 | model 18 | no bug | [site-replay-is-partial](site-replay-is-partial.md) | `administration/test_delta_access.py` |

@@ -1,6 +1,6 @@
 # A site directory restored during an audit forgets its answered seeds
 
-**IDs:** model 15. **Found by:** a model listing what the journal and the manual admit. **Status:** open.
+**IDs:** model 15. **Found by:** a model listing what the journal and the manual admit. **Status:** fixed in format version 5, by [verifiable challenges](../verifiable-challenges.md).
 
 The site then answers a second challenge. Only nodes that lie would send one, since an answer is durable before the next challenge.
 
@@ -14,6 +14,6 @@ also answers after a restore, unless something outside the snapshot remembers th
 | Comparing inodes or change times | Not built. It misses snapshots, and costs the audit after a move or a `chown`. |
 
 **What would fix it.** Seeds that the site can verify, such as those of a verifiable random function, or of nonces to which the round's record commits. The site would then need no memory.
-That changes `derive_challenge_seed`, which replay repeats, and so needs a new round format. It was not built.
+That changes `derive_challenge_seed`, which replay repeats, and so needs a new round format.
 
-**Test, expected to fail.** `tests/site/test_limits.py::test_directory_that_is_restored_during_an_audit_refuses_a_second_challenge`
+**Test.** `tests/site/test_limits.py::test_directory_that_is_restored_during_an_audit_refuses_a_second_challenge`
