@@ -85,9 +85,19 @@ async def test_a_takeover_interrupts_the_holder(store):
     assert await store.get(LOCK_KEY) == b"node-1/4567/0123/5"
 
 
-@pytest.mark.parametrize("value", [b"node-1/4567/0123/0.2", b"node-0/4567/0123/600", b"none/4567/0123/600"])
+@pytest.mark.parametrize(
+    "value",
+    [
+        b"node-1/4567/0123/0.2",
+        b"node-0/4567/0123/600",
+        b"none/4567/0123/600",
+        b"node-1/0123",
+        b"node-0/0123",
+        b"none/0123",
+    ],
+)
 async def test_an_abandoned_lock_is_acquired(store, value):
-    """Release 0.2.0 writes values of two fields."""
+    """Release 0.2.0 stored values of two fields."""
     await store.transact({}, {LOCK_KEY: value})
     async with asyncio.timeout(60), ClusterLock(store, 0).hold():
         assert (await store.get(LOCK_KEY)).startswith(b"node-0/")

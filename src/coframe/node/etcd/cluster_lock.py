@@ -27,10 +27,9 @@ class _Holder(NamedTuple):
 
 
 def _parse_holder(value: bytes | None) -> _Holder:
-    if not value:
-        return _Holder(RELEASED_OWNER, "", TAKEOVER_TIMEOUT_S)
-    owner, token, _, timeout_s = value.decode().split("/")
-    return _Holder(owner, token, float(timeout_s))
+    """A pool of release 0.2.0 has stored only ``OWNER/NONCE``."""
+    owner, *fields = (value.decode() if value else RELEASED_OWNER).split("/")
+    return _Holder(owner, fields[0], float(fields[2])) if len(fields) == 3 else _Holder(owner, "", TAKEOVER_TIMEOUT_S)
 
 
 class ClusterLock:
