@@ -251,7 +251,12 @@ def test_short_clock_step_among_irregular_frames_is_found(pattern, step_periods)
 
 @pytest.mark.parametrize("is_error_resilient", [False, True])
 def test_frequent_vp9_losses_between_rate_changes_yield_no_corrupt_frame(tmp_path, is_error_resilient):
-    assert count_corrupt_vp9_frames(tmp_path, *generate_frequent_losses(91, 0.1), is_error_resilient) == 0
+    losses = generate_frequent_losses(91, 0.1)
+    assert count_corrupt_vp9_frames(tmp_path / "default", *losses, is_error_resilient) == 0
+    if is_error_resilient:
+        assert "no_hidden_video_losses" in list_offered_assumptions(tmp_path / "default")
+    else:  # With this argument, a refusal of the whole bag is an error.
+        assert count_corrupt_vp9_frames(tmp_path / "assumed", *losses, False, assume=VISIBLE_LOSSES) == 0
 
 
 def test_av1_keyframe_that_an_overlay_frame_shows_is_no_gap():

@@ -181,10 +181,14 @@ def test_parts_of_a_bag_keep_its_side_when_an_option_splits_it(tmp_path):
     assert len(names) == 2 and actual_names == {f"{name}:{index}" for name in names for index in range(3)}
 
 
-def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays_held_out(tmp_path):
+with_each_idle_value = pytest.mark.parametrize("idle_value", [0, 1])  # The reader leaves out first rows of 0.
+
+
+@with_each_idle_value
+def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays_held_out(tmp_path, idle_value):
     write_random_logs(path := tmp_path / "later.hdf5", 1, seed=1)
     with h5py.File(path, "a") as file:
-        (episode := file["data/demo_0"])["actions"][:16] = 1
+        (episode := file["data/demo_0"])["actions"][:16] = idle_value
         parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
     keys = np.array([episode_keys._derive_key("episode content", *parts)], np.uint64)
     (tmp_path / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys, "training": keys[:0]}))
@@ -194,26 +198,27 @@ def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays
     assert list_held_out_names(tmp_path) == {"demo_0"}
 
 
-def write_idle_episodes(path, episode_count, seed):
+def write_idle_episodes(path, episode_count, seed, idle_value=1):
     """All episodes have one start. Return its key in release 0.3.0."""
     write_random_logs(path, episode_count, seed=seed)
     with h5py.File(path, "a") as file:
         for episode in file["data"].values():
-            episode["actions"][:16], episode["obs/top_image"][0] = 1, 1
+            episode["actions"][:16], episode["obs/top_image"][0] = idle_value, idle_value
         parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
     return episode_keys._derive_key("episode content", *parts)
 
 
-def open_legacy_site_with_an_idle_episode(directory):
-    keys = np.array([write_idle_episodes(directory / "logs/a.hdf5", 1, 1)], np.uint64)
+def open_legacy_site_with_an_idle_episode(directory, idle_value=1):
+    keys = np.array([write_idle_episodes(directory / "logs/a.hdf5", 1, 1, idle_value)], np.uint64)
     (directory / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys, "training": keys[:0]}))
     write_random_logs(directory / "logs/b.hdf5", 1)
     assert len(list_held_out_names(directory)) == 1
 
 
-def test_idle_start_key_of_an_earlier_release_decides_only_at_its_first_match(tmp_path):
-    open_legacy_site_with_an_idle_episode(tmp_path)
-    write_idle_episodes(tmp_path / "logs/c.hdf5", 5, 2)
+@with_each_idle_value
+def test_idle_start_key_of_an_earlier_release_decides_only_at_its_first_match(tmp_path, idle_value):
+    open_legacy_site_with_an_idle_episode(tmp_path, idle_value)
+    write_idle_episodes(tmp_path / "logs/c.hdf5", 5, 2, idle_value)
     assert len(list_held_out_names(tmp_path)) == 1
 
 
@@ -225,23 +230,24 @@ def test_returning_episode_with_the_start_of_another_held_out_episode_stays_held
     assert len(list_held_out_names(tmp_path)) == 2
 
 
-def write_growing_episodes(directory, prefix, frame_count, idle_frame_count=0):
+def write_growing_episodes(directory, prefix, frame_count, idle_frame_count=0, idle_value=1):
     """Replace the logs with the first `frame_count` frames of 20 episodes, in files named `prefix`_N."""
     shutil.rmtree(directory / "logs", ignore_errors=True)
     (directory / "logs").mkdir()
     for seed in range(20):
         generator = np.random.default_rng(seed)
         frames, actions = generator.integers(0, 256, (300, 4, 4, 3), np.uint8), generator.uniform(-1, 1, (300, 3))
-        actions[:idle_frame_count] = 1
+        actions[:idle_frame_count] = idle_value
         with h5py.File(directory / f"logs/{prefix}_{seed}.hdf5", "w") as file:
             file["observations/images/top"], file["action"] = frames[:frame_count], actions[:frame_count]
 
 
 @pytest.mark.parametrize(("frame_count", "idle_frame_count"), [(40, 0), (200, 30)])
-def test_episodes_keep_their_side_when_they_grow_and_are_renamed(tmp_path, frame_count, idle_frame_count):
-    write_growing_episodes(tmp_path, "partial", frame_count, idle_frame_count)
+@with_each_idle_value
+def test_episodes_keep_their_side_when_they_grow_and_are_renamed(tmp_path, frame_count, idle_frame_count, idle_value):
+    write_growing_episodes(tmp_path, "partial", frame_count, idle_frame_count, idle_value)
     expected_names = {name.replace("partial", "final") for name in list_held_out_names(tmp_path)}
-    write_growing_episodes(tmp_path, "final", 300, idle_frame_count)
+    write_growing_episodes(tmp_path, "final", 300, idle_frame_count, idle_value)
     assert len(expected_names) == 2 and list_held_out_names(tmp_path) == expected_names
 
 

@@ -27,6 +27,7 @@ from tests.logs.indexed_writers import (
     write_v2_episode,
     write_v3_file,
 )
+from tests.logs.reading import list_offered_assumptions
 from tests.logs.test_damaged_logs import CODECS
 from tests.logs.test_hdf5_links import write_merged_file
 
@@ -148,7 +149,7 @@ def write_hdf5(root, generator):
 
 
 def write_image_bags(root, generator, has_padding=False):
-    intact_ids = set()
+    intact_ids, ambiguous_ids = set(), set()
     for index, container in enumerate(BAG_WRITERS):
         frame_ids = np.arange(200 * index, 200 * index + 90)
         times_ms = 100 * np.arange(90) + 60_000 * (np.arange(90) // 30) + generator.uniform(-10, 10, 90)
@@ -166,13 +167,20 @@ def write_image_bags(root, generator, has_padding=False):
             for pixels, (*_, fields) in zip(draw_frames(frame_ids[order]), messages[1::2], strict=True):
                 fields |= {"data": (padded := np.pad(pixels, padding)).tobytes(), "step": padded[0].nbytes}
         write_unsorted_bag(root / container, messages, container)
-    return intact_ids
+        if has_padding and (offered := list_offered_layouts(root / container)):  # The size fits several layouts.
+            assert (layout := f"image_layout_{padded[0].nbytes}x{len(padded)}") in offered
+            assert read_frame_ids(root / container, assume=(layout,)) >= intact_ids & set(frame_ids)
+            ambiguous_ids.update(frame_ids)
+    return intact_ids - ambiguous_ids
+
+
+def list_offered_layouts(path):
+    return [name for name in list_offered_assumptions(path) if name.startswith("image_layout")]
 
 
 def write_padded_bags(root, generator):
     """The padding consumes random numbers, so a seed gives other faults than in `write_image_bags`."""
-    write_image_bags(root, generator, has_padding=True)
-    return set()  # Some sizes fit several layouts.
+    return write_image_bags(root, generator, has_padding=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -98,9 +98,9 @@ def test_recorder_stalls_do_not_change_the_frame_rate(tmp_path, stall_frame_coun
     write_stalled_bag(tmp_path, stall_frame_count, queue_depth)
     episodes = open_logs(tmp_path).episodes
     assert 1 / episodes.frame_periods_s[episodes.frame_counts > 35] == pytest.approx(30, abs=0.1)
-    assert read_steps(tmp_path, 3)[0].count(3) > FRAME_COUNT - 2 * stall_frame_count - 25 and set(
-        read_steps(tmp_path, 3)[0]
-    ) == {3}
+    for options, min_count in ((None, FRAME_COUNT - 2 * stall_frame_count - 25), (EVEN_SPACING, 60)):
+        frame_counts = read_steps(tmp_path, 3, options)[0]
+        assert len(frame_counts) > min_count and set(frame_counts) == {3}
 
 
 def test_queue_that_drains_for_over_a_second_does_not_change_the_frame_rate(tmp_path):

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
-from coframe.datasets.reader import BagReader, Frame, LogError, Values
+from coframe.datasets.reader import BagReader, Frame, LogError, TrimmingReader, Values
 from coframe.protocol.encoding import derive_bytes
 
 EpisodeKeys = NDArray[np.uint64]
@@ -74,6 +74,18 @@ def _read_actions(episode: IndexedEpisode, frames: range) -> Values:
     return actions[:, ~np.isnan(actions).all(axis=0)] if isinstance(episode.source.reader, BagReader) else actions
 
 
+def _read_untrimmed_start(episode: IndexedEpisode) -> tuple[Values, list[Frame]] | None:
+    """Return the first actions and the first frame that release 0.3.0 hashed, if the episode now starts later."""
+    if not isinstance(episode.source.reader, TrimmingReader):
+        return None
+    reader, location, trimmed_count = episode.source.reader.get_untrimmed_start(episode.location)
+    if not trimmed_count:
+        return None
+    images: list[Frame] = []
+    reader.read_images(location, 0, [range(1)], images.append)
+    return reader.read_vectors(location, range(trimmed_count + episode.frame_count)[:_HASHED_ROW_COUNT]).actions, images
+
+
 def _compute_content_key(
     episode: IndexedEpisode, episode_id: int, short_keys: Mapping[int, Set[int]]
 ) -> ContentKeys | LogError:
@@ -82,11 +94,12 @@ def _compute_content_key(
     if not frames:
         return ContentKeys(episode_id, episode_id, episode_id, episode_id, False, False)
     try:
-        actions = first_actions = _read_actions(episode, frames[:_HASHED_ROW_COUNT])
+        actions = _read_actions(episode, frames[:_HASHED_ROW_COUNT])
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
+        first_actions, first_images = _read_untrimmed_start(episode) or (actions, images)
     except LogError as error:
         return error
-    start_key = _derive_key("episode content", first_actions.tobytes(), *(image.tobytes() for image in images))
+    start_key = _derive_key("episode content", first_actions.tobytes(), *(image.tobytes() for image in first_images))
     with suppress(LogError):  # Damage further on costs only its clips.
         for row_count in _PREFIX_ROW_COUNTS:
             actions = _read_actions(episode, frames[:row_count])

@@ -5,7 +5,7 @@ import math
 from collections import ChainMap, Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,6 +27,7 @@ from coframe.datasets.reader import (
     LogEpisode,
     LogError,
     Recording,
+    TrimmingReader,
     Values,
     Vectors,
     attribute_errors,
@@ -60,7 +61,7 @@ class _Location(NamedTuple):
 
 
 @dataclass(frozen=True)
-class _Reader:
+class _Reader(TrimmingReader):
     path: Path
     camera_keys: list[str]
     action_masks: ColumnMasks
@@ -106,6 +107,10 @@ class _Reader:
 
     def describe_version(self, location: _Location) -> object:
         return describe_files([self.path, *location.linked_paths]), *filter(None, [location.first_row])
+
+    def get_untrimmed_start(self, location: _Location) -> tuple["_Reader", _Location, int]:
+        reader = replace(self, assumptions=(*self.assumptions, "black_frames_are_recorded"))
+        return reader, location._replace(first_row=0), location.first_row
 
     def list_keys(self) -> list[str]:
         return [*self.camera_keys, *self.action_masks, *self.state_masks]

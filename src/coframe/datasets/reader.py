@@ -68,6 +68,14 @@ class BagReader(ABC):
         """Return the location of an episode that consists of `frames`."""
 
 
+class TrimmingReader(ABC):
+    """An `EpisodeReader` that can leave out the first rows of an episode."""
+
+    @abstractmethod
+    def get_untrimmed_start(self, location: Any) -> tuple[EpisodeReader, Any, int]:
+        """Return a reader and a location that include those rows, and their count."""
+
+
 class LogEpisode(NamedTuple):
     name: str
     path: str

@@ -47,6 +47,10 @@ def measure_queue_times(times: Times, is_stamped: Mask, frame_period: float) -> 
         is_late[:initial_count] = True
     last_indices = np.minimum.accumulate(np.where(is_late, indices[-1], indices)[::-1])[::-1]  # Of each burst.
     is_late[1:] |= is_late[:-1].copy()  # A recorder that polls also delays a burst's last message.
+    # Between two stalls, the messages that did not wait show the period. The bursts bias the first estimate.
+    if len(regular_intervals := np.diff(times)[~(is_late[1:] | is_late[:-1])]) >= _RATE_MESSAGE_COUNT:
+        phases = times - times[0] - np.median(regular_intervals) * indices
+        lead = phases - compute_running_minimum(phases, _DRAIN_MESSAGE_COUNT + 1)
     return np.asarray(is_late * (phases - phases[last_indices] + lead[last_indices]).clip(min=1), np.int64)
 
 
