@@ -21,7 +21,7 @@ from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.rounds import Commitment, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from tests.administration.live_pool import LivePool, create_definition, start_pool
-from tests.node.node_keys import load_node_keys
+from tests.node.node_keys import load_node_keys, read_signing_seed
 
 pytestmark = pytest.mark.xdist_group("access")
 
@@ -187,6 +187,7 @@ def test_open_round_does_not_reveal_its_secret(pool: LivePool, keys: dict[str, S
     node_secrets = NodeDirectory(pool.directory / "pool/node-0").load_secrets()
     assert not digests & {
         load_node_keys(pool.directory / "pool/node-0").data_key.secret.hex(),
+        read_signing_seed(pool.directory / "pool/node-0"),
         node_secrets.peer_token,
         *(key.seed.hex() for key in keys.values()),
     }

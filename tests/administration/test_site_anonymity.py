@@ -24,9 +24,10 @@ from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
 from coframe.protocol.api import format_blob_target
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
+from coframe.protocol.encoding import FORMAT_VERSION, encode_message, hash_bytes, hash_message
 from coframe.protocol.error_reports import ERROR_REPORT_PATH, ERROR_REPORTS_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.members import Roster
+from coframe.protocol.pool_log import LOG_SYNC_PATH, WitnessReport
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
@@ -49,6 +50,7 @@ OTHER_SITES = (*COPIERS, "b-forger", "c-honest", "d-honest", "x-honest", "y-abse
 REPORTED_RATIO = 61_803_398
 DASHBOARD_PATHS = ("/", "/dashboard", "/dashboard/rounds", "/dashboard/rounds/1", "/dashboard/sites", "/metrics")
 OTHER_PATHS = (
+    f"/v1/round?version={FORMAT_VERSION}",
     "/v1/trust",
     "/health",
     "/ready",
@@ -113,6 +115,9 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
         send_request(method, target)
         if "/rounds/" not in target or "/rounds/1" in target:
             send_request(method, target, is_signed=False)
+    send_request("POST", LOG_SYNC_PATH, body=encode_message(WitnessReport(None, None)))
+    assert b'"ciphertext"' in replies[f"POST {LOG_SYNC_PATH}"]
+    assert b'"secret_hash"' in replies[f"GET /v1/round?version={FORMAT_VERSION}"]
     for report in reports:
         number = report.record.round_number
         if (outcome := pool.run_coroutine(pool.sites[OBSERVER].pool.get_outcome(number))).submission is not None:

@@ -1,5 +1,6 @@
 """The private keys in a node's directory, as a thief of its disk has them."""
 
+import json
 from pathlib import Path
 
 from coframe.node.keys.key_files import read_trust_chain, update_node_keys
@@ -18,3 +19,7 @@ def load_node_keys(path: Path) -> NodeKeys:
         TrustRoot.from_confirmed_chain(chain.pool_id, chain), local.certified
     )
     return keys
+
+
+def read_signing_seed(path: Path) -> str:
+    return json.loads((path / "signing/key.json").read_bytes())["content"]["seeds"][0]

@@ -10,7 +10,7 @@ from aiohttp.test_utils import TestServer, make_mocked_request
 
 from coframe.client.credentials import Credentials
 from coframe.client.transport import ClientOptions, PoolClient
-from coframe.node.api import chain_routes
+from coframe.node.api import chain_routes, member_routes
 from coframe.node.api.interim_replies import INTERIM_REPLY, get_interim_interval, get_queue_timeout
 from coframe.node.rate_limits import DownloadQueue
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -18,6 +18,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.routing import QUEUE_TIMEOUT_HEADER, build_interim_headers
 from coframe.protocol.signatures import SigningKey
+from tests.release.vectors import GENESIS
 from tests.site.mock_pool import wait_until
 
 
@@ -110,3 +111,13 @@ async def test_key_that_is_revoked_while_its_download_is_queued_gets_no_blob(mon
         authorize_read.side_effect = RefusalError(Reason.UNAUTHENTICATED, "the key was revoked")
     with pytest.raises(RefusalError, match="revoked"):
         await download
+
+
+async def test_slow_read_of_weights_sends_interim_replies():
+    has_replied, call = asyncio.Event(), Mock()
+    call.request.headers = build_interim_headers(1)
+    call.request.transport.is_closing.return_value = False
+    call.request.transport.write.side_effect = lambda _: has_replied.set()
+    call.context.runtime.blobs.get_local_path = lambda _: has_replied.wait()
+    await member_routes._require_weights(call, GENESIS.weights)
+    call.request.transport.write.assert_called_with(INTERIM_REPLY)

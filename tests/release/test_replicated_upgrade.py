@@ -17,6 +17,7 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_parent_death_hook
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.simulation.warehouse import generate_raw_episodes
@@ -159,6 +160,9 @@ async def test_three_nodes_and_their_site_daemons_continue_the_chain(tmp_path):
         assert [(node["release"], node["has_certified_key"]) for node in status["nodes"]] == [(RELEASE, True)] * 3
         results = await client.list_results()
         reports = [await client.download_message(item.message.report, RoundReport) for item in results]
+        old, new = [await client.download_message(report.record.config, PoolConfig) for report in reports[:2]]
+        for name in ("model", "recipe", "rounds", "assets", "withheld", "delta_access"):
+            assert getattr(new, name) == getattr(old, name), name
         expected_hashes = [hash_message(item.message) for item in await client.list_revisions()]
         for directory in ("pool/admin", "east"):
             replay = json.loads(await programs.run_program(RELEASE, "replay", "--json", "-c", directory))

@@ -1,12 +1,18 @@
 """Backups and archives that the earlier releases wrote, and a restore that loses the upgrade."""
 
 import asyncio
+import shutil
+from contextlib import suppress
 
 import pytest
 
+from coframe.admin.key_changes import fetch_key_status
 from coframe.node.settings import read_settings, save_settings
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import FORMAT_VERSION, hash_message
+from coframe.protocol.errors import CoframeError
+from coframe.site.evidence import ForkError
 from tests.release.stored_pool import run_old_node, run_old_site
+from tests.release.upgraded_pool import open_archive
 
 
 @pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4"], indirect=True)
@@ -19,6 +25,56 @@ async def test_backup_of_an_earlier_release_is_restored_and_upgraded(pool):
         head = await pool.publish_round(3)
         assert (head.number, head.base_revision, head.version) == (3, 2, FORMAT_VERSION)
         assert (await pool.run_replay("-c", pool.admin_directory))[:3] == pool.revision_hashes
+
+
+@pytest.mark.parametrize("pool", ["v2", "v4"], indirect=True)
+async def test_backup_of_an_earlier_release_waits_for_the_site_that_holds_a_later_revision(pool):
+    async with run_old_node(pool.directory, pool.release):
+        await pool.run_old_command("backup", pool.directory / "backup")
+        await run_old_site(pool.directory, pool.release)
+    async with pool.run_restored_node():
+        with pytest.raises(CoframeError, match="waits for 1 more of these sites: site"):
+            await pool.run_command("reconcile", "--wait-s", 0)
+        await pool.upgrade_site()
+        assert "The pool is paused" in await pool.run_command("reconcile")
+        await pool.upgrade_format()
+        head = await pool.publish_round(3)
+        assert (head.number, head.base_revision, head.parent_hash) == (3, 2, pool.revision_hashes[2])
+
+
+def replace_node_directory(pool, snapshot_path):
+    shutil.rmtree(pool.directory / "pool/node-0")
+    snapshot_path.rename(pool.directory / "pool/node-0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node does not adopt the members' trust chain")
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_snapshot_from_before_the_upgrade_continues_the_later_chain(pool):
+    await pool.finish_old_round()
+    snapshot_path = shutil.copytree(pool.directory / "pool/node-0", pool.directory / "snapshot")
+    await pool.upgrade_site()
+    async with pool.run_node():
+        await pool.upgrade_format()
+        lost_head = await pool.publish_round(3)
+    replace_node_directory(pool, snapshot_path)
+    async with pool.run_node():
+        with suppress(CoframeError):  # A signature of the shared key makes the client send its chain.
+            await pool.administrator.get_head()
+        assert (await fetch_key_status(pool.administrator)).chain is not None
+        await pool.run_command("reconcile")
+        assert (await pool.publish_round(4)).parent_hash == hash_message(lost_head)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="the first start without a pool log asks no site")
+async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_release_keeps_it(tmp_path):
+    async with open_archive("v4", tmp_path) as pool:
+        snapshot_path = shutil.copytree(pool.directory / "pool/node-0", pool.directory / "snapshot")
+        await pool.finish_old_round()
+        replace_node_directory(pool, snapshot_path)
+        await pool.upgrade_site()
+        async with pool.run_node():
+            await pool.upgrade_format()
+            assert (await pool.publish_round(3)).parent_hash == pool.revision_hashes[2]
 
 
 async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_archive(pool):

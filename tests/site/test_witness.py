@@ -9,7 +9,7 @@ from coframe.client import log_file
 from coframe.client.credentials import save_credentials
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
-from coframe.client.witness import Durability, store_log
+from coframe.client.witness import Durability, Witness, store_log
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Role
@@ -53,6 +53,24 @@ async def test_log_is_durable_before_it_is_acknowledged(pool, create_site, tmp_p
             patch.undo()
             await wait_for_acknowledgment(pool.log)
             assert LogFile(tmp_path, Role.SITE).read_log().entries == tuple(pool.log.entries)
+
+
+async def test_delta_is_submitted_while_the_log_request_stalls(pool, create_site, monkeypatch):
+    may_reply, send_report = asyncio.Event(), Witness._send_report
+
+    async def send_report_later(witness, wait_ms):
+        await may_reply.wait()
+        return await send_report(witness, wait_ms)
+
+    monkeypatch.setattr(Witness, "_send_report", send_report_later)
+    async with create_site() as site:
+        pool.open_round()
+        running = asyncio.create_task(site.run_round())
+        await wait_until(lambda: pool.is_audited(1))
+        assert not pool.log.reports
+        pool.end_round()
+        may_reply.set()
+        assert (await running).revision == 1
 
 
 async def test_restarted_site_gives_its_log_and_weights_to_a_recovery(pool, create_site):

@@ -17,12 +17,15 @@ from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.admin.restored_pool import restore_pool
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.dashboard.metrics import render_metrics
+from coframe.node.recovery.start import begin_recovery
+from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
 from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import RoundReport
+from coframe.protocol.signatures import Signed
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
@@ -216,6 +219,43 @@ async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, 
         await bundle.export_bundle(pool.administrator, tmp_path / "bundle")
 
 
+async def test_pool_that_enters_a_recovery_during_a_backup_replaces_no_backup(pool_path, tmp_path, monkeypatch):
+    async def begin_recovery_before_history(client):
+        async with open_metadata(cluster.get_node_directory(0)) as store:
+            await begin_recovery(store)
+        return await fetch_history(client)
+
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
+        await pool.run_round(1)
+        pool.disconnect_witnesses()
+        monkeypatch.setattr(backup_module, "fetch_history", begin_recovery_before_history)
+        with pytest.raises(CoframeError, match="is unchanged"):
+            await write_backup(pool.administrator, tmp_path / "backup")
+        assert Backup(tmp_path / "backup").manifest == previous
+
+
+async def test_pool_that_has_abandoned_a_revision_replaces_no_backup_that_has_it(pool_path, tmp_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.wait_for_finality()
+            await write_backup(pool.administrator, tmp_path / "earlier")
+            await pool.run_round(1)
+            later, _ = await write_backup(pool.administrator, tmp_path / "later")
+        pool.disconnect_witnesses()
+        restore_pool(Backup(tmp_path / "earlier"), pool_path, restored_path := pool_path.with_name("restored"))
+        async with LocalCluster(restored_path):
+            await run_command(restored_path, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(restored_path, "revoke", "a")
+            await pool.enroll_sites("b")
+            assert (await pool.run_round(1, "b"))[0].revision == 1
+            with pytest.raises(CoframeError, match="is not a prefix"):
+                await write_backup(pool.administrator, tmp_path / "later")
+    assert Backup(tmp_path / "later").manifest == later
+
+
 @pytest.mark.parametrize("backup_name", ["after-snapshot", "before-snapshot"])
 async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backup_name):
     async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
@@ -317,7 +357,8 @@ async def test_backup_with_expired_rounds_succeeds_while_one_node_is_down(
     pool_path, tmp_path, monkeypatch, knows_expired_round
 ):
     async def fetch_state_of_earlier_release(client, fetch_state=backup_module._fetch_backup_state):
-        return replace((await fetch_state(client))[0], expired_round=UNSET, retention_round_count=UNSET), UNSET
+        state = replace((await fetch_state(client)).message, expired_round=UNSET, retention_round_count=UNSET)
+        return Signed(state, UNSET)
 
     if not knows_expired_round:
         monkeypatch.setattr(backup_module, "_fetch_backup_state", fetch_state_of_earlier_release)

@@ -146,6 +146,13 @@ def test_the_disk_of_an_earlier_release_opens_only_in_its_own_pool(tmp_path, nam
     check_start_refusal(NodeDirectory(stored), "no intact owner.json")  # Only its first start accepts such a volume.
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 wrote no owner.json")
+def test_the_first_start_after_an_upgrade_refuses_an_unowned_disk_of_another_pool(tmp_path):
+    for name in ("v2", "v4"):
+        extract_archive(name, tmp_path / name)
+    check_refusal(tmp_path / "v4/pool/node-0", 0, tmp_path / "v2/pool/node-0", "data", "nothing was changed")
+
+
 def test_the_owner_file_of_an_earlier_release_is_read(tmp_path):
     directory = NodeDirectory(tmp_path)
     directory.keys_directory.mkdir()

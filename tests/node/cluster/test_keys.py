@@ -23,7 +23,7 @@ from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
-from tests.node.node_keys import load_node_keys
+from tests.node.node_keys import load_node_keys, read_signing_seed
 
 
 async def can_read(url: str, context: ssl.SSLContext) -> bool:
@@ -55,6 +55,7 @@ async def test_only_the_owner_and_other_nodes_reach_etcd_even_without_tls(pool_p
             secret in visible_text
             for secret in (
                 load_node_keys(cluster.get_node_directory(0).path).data_key.secret.hex(),
+                read_signing_seed(directory.path),
                 secrets.peer_token,
                 "PRIVATE KEY",
             )

@@ -11,6 +11,10 @@ from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import Credentials
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.node.runtime import open_metadata
+from coframe.node.state.ledger import SETTINGS_KEY
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogUpdate
@@ -43,6 +47,13 @@ async def roll_back_nodes(pool: TrainingPool, cluster: LocalCluster, snapshot_pa
         path.rename(pool.directory / path.name)
 
 
+async def allow_rounds_in_metadata(cluster: LocalCluster, last_round: int) -> None:
+    """A recovering pool refuses that request, but its disks may have such settings."""
+    async with open_metadata(cluster.get_node_directory(0)) as store:
+        settings = decode_message(await store.get(SETTINGS_KEY), PoolSettings)
+        await store.transact({}, {SETTINGS_KEY: encode_message(replace(settings, last_round=last_round))})
+
+
 async def list_headers(pool: TrainingPool) -> list:
     return [signed.message for signed in await pool.administrator.list_revisions()]
 
@@ -64,7 +75,8 @@ async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answer
         await roll_back_nodes(pool, cluster, snapshot_path)
         cluster.start()
         await pool.wait_for_recovery("a")
-        assert (await pool.administrator.get_round()).record.message.round_number == 1
+        await allow_rounds_in_metadata(cluster, 2)
+        assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
         await recover_pool(pool, "a")
         assert (await pool.run_round(3))[0].revision == 3
         assert (await list_headers(pool))[:3] == published
@@ -84,6 +96,22 @@ async def test_a_snapshot_from_before_the_first_site_waits_for_the_administrator
         with pytest.raises(CoframeError, match="waits for 1 more of these sites: a"):
             await run_command(pool_path, "reconcile", "--wait-s", 0)
         assert (await recover_pool(pool, "a")).head_revision == 1
+
+
+async def test_a_reissue_after_a_revocation_outlives_a_rollback(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a", "b", "c")
+        await pool.wait_for_finality()
+        await run_command(pool_path, "revoke", "b")
+        snapshot_path = await take_snapshot(pool, cluster)
+        await run_command(pool_path, "enroll", "b", "--reissue", "--public-key", "1" * 64)
+        await pool.wait_for_finality()
+        expected = await pool.administrator.list_members()
+        await roll_back_nodes(pool, cluster, snapshot_path)
+        cluster.start()
+        pool.connect_witnesses("ac")
+        await pool.wait_for_recovery()
+        assert await pool.administrator.list_members() == expected
 
 
 async def test_a_receipt_that_a_snapshot_lacks_is_honored(pool_path):
@@ -115,7 +143,8 @@ async def test_a_majority_publishes_nothing_before_its_sites_have_answered(pool_
         await open_next_round(pool, 1)
         await pool.wait_for_finality()
         site = pool.sites["a"]
-        status = await site.submit(await site.prepare_submission(await site.wait_for_round()))
+        submission = await site.prepare_submission(await site.wait_for_round())
+        status = await site.submit(submission)
         if is_rolled_back:
             snapshot_path = await take_snapshot(pool, cluster)
             await pool.run_round(1)
@@ -127,8 +156,11 @@ async def test_a_majority_publishes_nothing_before_its_sites_have_answered(pool_
             cluster.start_node(node_index, arguments=["--trust-disk"])
 
         await pool.wait_for_recovery("a")
-        assert await pool.administrator.get_outcome(1, 1000) is None
+        answering = None if is_rolled_back else asyncio.create_task(site.answer_audit(submission, status))
+        assert await pool.administrator.get_outcome(1, 3000) is None
         await recover_pool(pool, "a")
+        if answering is not None:
+            await answering
         [entry] = await pool.run_round(3 if is_rolled_back else 1)
         assert (await list_headers(pool))[:-1] == published
         assert entry.revision == len(published)

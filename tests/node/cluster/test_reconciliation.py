@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -20,11 +21,15 @@ from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
+from coframe.node.recovery.procedure import LOST_ROUNDS_PER_TRANSACTION
+from coframe.node.runtime import open_metadata
+from coframe.node.state.ledger import RESULT_PREFIX, STATE_KEY, Ledger, format_numbered_key
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_PATH
 from coframe.protocol.rounds import RoundReport
+from coframe.replay.verification import replay_pool
 from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
@@ -34,6 +39,7 @@ from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
+from tests.node.node_keys import load_node_keys
 
 
 @pytest.fixture
@@ -79,7 +85,10 @@ async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool,
     async with restore_cluster(pool) as cluster:
         with pytest.raises(CoframeError, match="waits for 1 more of these sites: a"):
             await run_command(cluster.directory, "reconcile", "--wait-s", 0)
-        await recover_pool(pool, "a")
+        for _ in ("while the pool waits for the site", "after it has resumed"):
+            with nullcontext() if is_reinstated else expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+                await pool.sites["a"].pool.get_head()
+            await recover_pool(pool, "a")
         assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
         assert (await pool.administrator.get_head()).message == head.message
         assert [item.is_revoked for item in await pool.administrator.list_members() if item.name == "a"] == [
@@ -327,6 +336,36 @@ async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
             cluster.start()
             await cluster.wait_until_ready()
             assert (await recover_pool(pool, "ab")).weights_revision == 1
+
+
+async def test_recovery_that_is_killed_among_many_lost_rounds_completes_them(pool):
+    round_count = 2 * LOST_ROUNDS_PER_TRANSACTION + 2
+    async with LocalCluster(pool.directory) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await back_up_pool(pool)
+        await pool.run_round(2)
+        await open_next_round(pool, 3)
+        await run_command(pool.directory, "abort")
+        await wait_until(lambda: pool.administrator.get_outcome(3))
+        async with open_metadata(cluster.get_node_directory(0)) as store:  # As if that many rounds had been skipped.
+            ledger = Ledger(store, load_node_keys(cluster.get_node_directory(0).path))
+            state = await ledger.get_state()
+            record, result = (replace(item, round_number=round_count) for item in (state.record, state.result))
+            puts = {STATE_KEY: encode_message(replace(state, record=record, result=result))}
+            assert await ledger.log.transact({}, puts, event="round_ended")
+        await pool.wait_for_finality()
+    async with restore_cluster(pool) as cluster:
+        pool.connect_witnesses("a")
+        async with open_metadata(cluster.get_node_directory(0)) as store, asyncio.timeout(60):
+            while await store.get(format_numbered_key(RESULT_PREFIX, 2)) is None:
+                await asyncio.sleep(0.005)
+            await cluster.stop()
+        cluster.start()
+        await recover_pool(pool, "a")
+        assert (await pool.run_round(round_count + 1))[0].revision == 3
+        summary = await replay_pool(pool.administrator, 1)
+        assert list(summary.lost_rounds) == list(range(2, round_count + 1))
 
 
 async def test_suspension_in_the_newest_round_is_recovered(pool):

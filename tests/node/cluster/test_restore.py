@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from unittest.mock import Mock
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin import restored_pool
@@ -25,7 +26,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_WEIGHTS_PATH, LogSegment
+from coframe.protocol.pool_log import LOG_UPLOAD_PATH, RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_PATH, LogSegment
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.rounds import RoundRecord, RoundReport
 from coframe.protocol.signatures import SigningKey
@@ -90,7 +91,7 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
             entries = await pool.run_round(5)
             assert [(entry.revision, entry.verdict.refusal) for entry in entries] == [(4, None)] * 3
             revisions = await administrator.list_revisions()
-            assert revisions[:4] == published
+            assert [item.message for item in revisions[:4]] == [item.message for item in published]
             assert revisions[4].message.parent_hash == hash_message(published[3].message)
             assert not any(load_evidence(site.store.directory) for site in pool.sites.values())
             skips = [result.message.skip for result in await administrator.list_results()]
@@ -267,6 +268,43 @@ async def test_backup_from_before_any_site_joined_waits_for_those_that_the_admin
             await run_command(pool_path, "status")
         async with restore_cluster(pool):
             await pool.wait_for_recovery("a")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/witness-quorums.md, What remains")
+async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_path):
+    """No command of the administrator has seen the site join and publish."""
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.administrator.put_members([Member("a", invitation_hash="1" * 64)])
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+        async with restore_cluster(pool) as cluster:
+            with pytest.raises(CoframeError, match="waits for"):
+                await run_command(cluster.directory, "reconcile", "--wait-s", 1)
+
+
+async def test_forged_headers_are_refused_and_an_unlinked_one_resumes_nothing(pool_path):
+    """A backup without a log makes the pool ask for headers."""
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            manifest, _ = await write_backup(pool.administrator, pool_path.parent / "backup")
+            for round_number in (1, 2):
+                await pool.run_round(round_number)
+            _, first, second = await pool.administrator.list_revisions()
+        pool.disconnect_witnesses()
+        backup = Backup(pool_path.parent / "backup", replace(manifest, log=UNSET))
+        restore_pool(backup, pool_path, pool_path.parent / "restored")
+        async with LocalCluster(pool_path.parent / "restored"):
+            client, status = pool.sites["a"].pool, await pool.wait_for_recovery("a")
+            forged = client.credentials.key.sign_message(first.message)
+            for header in (forged, replace(first, signature=forged.signature)):
+                with expect_refusal(Reason.INVALID_SIGNATURE):
+                    await client.request("POST", RECOVERY_REVISIONS_PATH, object, [header])
+            await client.request("POST", RECOVERY_REVISIONS_PATH, object, [second])
+            assert (await pool.wait_for_recovery("a")).head_revision == status.head_revision == 0
+            assert (await recover_pool(pool, "a")).head_revision == 2
 
 
 async def test_key_that_was_replaced_after_the_backup_stays_replaced(pool_path):

@@ -52,8 +52,12 @@ async def send_slowly(store, data, on_first_part):
 
 @pytest.mark.parametrize("size", [SIZE, 2 * STRIPE_SIZE + 5])
 @pytest.mark.parametrize("is_unreadable", [False, True])
-async def test_damaged_working_copy_is_not_acknowledged(start_cluster, monkeypatch, fail_reads, size, is_unreadable):
-    monkeypatch.setattr(Mirror, "send_segments", lambda _: None)  # It could find the damage before the replication.
+@pytest.mark.parametrize("has_mirror", [False, True])
+async def test_damaged_working_copy_is_not_acknowledged(
+    start_cluster, monkeypatch, fail_reads, size, is_unreadable, has_mirror
+):
+    if not has_mirror:  # The mirror can find the damage before the replication.
+        monkeypatch.setattr(Mirror, "send_segments", lambda _: None)
     cluster = await start_cluster(3)
     store, (blob, data) = cluster.stores[0], create_blob(size)
 
@@ -61,10 +65,13 @@ async def test_damaged_working_copy_is_not_acknowledged(start_cluster, monkeypat
         [path] = cluster.directory.glob("0/working-v2/uploads/*/0-*")
         (fail_reads if is_unreadable else lambda path: flip_byte(path, 5000))(path)
 
-    with pytest.raises(RefusalError, match="damaged on this node's disk") as refusal:
+    with pytest.raises(RefusalError, match=None if has_mirror else "damaged on this node's disk") as refusal:
         await store.receive_upload("upload", blob, 0, PartReader(send_slowly(store, data, damage_working_copy)))
-    assert refusal.value.reason is Reason.UNAVAILABLE
-    assert (cluster.get_holdings(blob), await store.get_upload_offset("upload")) == ({}, 0)
+    assert refusal.value.reason in (
+        Reason.UNAVAILABLE,
+        *[Reason.OFFSET_MISMATCH] * has_mirror,
+    )  # The site repeats both.
+    assert not cluster.get_holdings(blob) and (has_mirror or await store.get_upload_offset("upload") == 0)
     await store.receive_upload("upload", blob, 0, PartReader(send_slowly(store, data, lambda: None)))
     cluster.check_invariant(blob, data)
 
