@@ -149,3 +149,17 @@ async def test_runner_learns_node_addresses_from_the_round_record(tmp_path: Path
             await asyncio.to_thread(run_command, "simulate", workload_path, *options)
     events = map(json.loads, (tmp_path / "output" / "history.jsonl").read_text().splitlines())
     assert {event["node"] for event in events if event.get("client") == "runner" and event.get("status")} > {0}
+
+
+async def test_smaller_simulation_follows_a_larger_one_after_a_restart(tmp_path: Path) -> None:
+    """The first run's sites must answer the recovery, and appoint the one site of the second."""
+    for revision, site_count in enumerate((4, 1), 1):
+        workload_path = tmp_path / f"{site_count}.toml"
+        pool_table = WORKLOAD.partition("[run]")[0].replace("<nodes>", "1").replace("= 3", f"= {site_count}")
+        workload_path.write_text(f"{pool_table}[run]\nparticipant_count = {site_count}\nround_count = 1\n")
+        if revision == 1:
+            create_workload_pool(load_workload(workload_path), tmp_path / "pool", lambda _: None)
+        async with LocalCluster(tmp_path / "pool"):
+            options = ("-o", tmp_path / str(revision), "--credentials", tmp_path / "pool" / "admin", "--replay", "none")
+            output = await asyncio.to_thread(run_command, "simulate", workload_path, *options, "--json")
+        assert [item["revision"] for item in json.loads(output)["rounds"]] == [revision]
