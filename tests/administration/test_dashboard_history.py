@@ -18,6 +18,7 @@ from coframe.node.health import restarts
 from coframe.node.rounds.progress import Routing
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
+from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.rounds import ZERO_DIGEST, RoundRecord, RoundReport
 from tests.administration.browser import list_texts, log_in, wait_for_text
 from tests.administration.live_pool import (
@@ -142,7 +143,10 @@ async def test_restarted_node_is_not_shown_as_slow(
     monkeypatch.setattr(pool_status, "fetch_routing", AsyncMock(return_value=Routing(slow_nodes=(1,))))
     monkeypatch.setattr(pool_status, "is_pool_switching", AsyncMock(return_value=False))
     context = SimpleNamespace(
-        runtime=SimpleNamespace(settings=SimpleNamespace(node_count=3, node_index=0, get_api_url=str)),
+        runtime=SimpleNamespace(
+            settings=SimpleNamespace(node_count=3, node_index=0, get_api_url=str),
+            key_store=SimpleNamespace(read_status=AsyncMock(return_value=KeyStatus(None, (), 3))),
+        ),
         view=SimpleNamespace(require_contact=lambda: None),
     )
     control = SimpleNamespace(call=AsyncMock(return_value=restarts.Startup(is_recent)))

@@ -18,6 +18,7 @@ from coframe.node.state.ledger import RoundState
 from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundResult
 from coframe.protocol.site_errors import summarize_site_errors
@@ -147,7 +148,15 @@ async def test_only_a_restart_excuses_a_slow_or_silent_node(
         monkeypatch.setattr(pool_status, name, function)
     settings = SimpleNamespace(node_count=3, node_index=0, get_api_url=str)
     view = SimpleNamespace(require_contact=lambda: None)
-    nodes = await pool_status.read_nodes(SimpleNamespace(runtime=SimpleNamespace(settings=settings), view=view), None)
+    nodes = await pool_status.read_nodes(
+        SimpleNamespace(
+            runtime=SimpleNamespace(
+                settings=settings, key_store=SimpleNamespace(read_status=AsyncMock(return_value=KeyStatus(None, (), 3)))
+            ),
+            view=view,
+        ),
+        None,
+    )
     assert [node.description for node in nodes] == expected
     notices = " ".join(pool_status._list_notices(SimpleNamespace(revert_to=None), 1, 1, nodes))
     assert ("Check its disk" in notices, "not available" in notices) == ("slow" in expected[1], not is_switching)

@@ -114,7 +114,7 @@ def test_true_moments_contradict_a_false_covariance_strip(monkeypatch: pytest.Mo
         responder._product_errors = np.zeros_like(products)
         return products
 
-    monkeypatch.setattr(adaptive_responder._AdaptiveClaims, "claim_products", claim_true_products)
+    monkeypatch.setattr(adaptive_responder.AdaptiveResponder, "claim_products", claim_true_products)
     assert count_failed_checks(OmittedLossTerm(term="covariance"), 1, model=VERSION_1_MODEL) == {"moment": 1}
 
 

@@ -1,10 +1,8 @@
-"""Faults of format versions 2 and 3 that end with `pool upgrade`, and the cost of that command from version 1."""
+"""The cost of `pool upgrade` from format version 1, and faults of versions 2 and 3 that it ends."""
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import build_payload, get_probe_embeddings
-from coframe.alignment import IDENTITY
 from coframe.formats import get_round_format
 from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import EpisodeSource
@@ -12,34 +10,17 @@ from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import encode_message
-from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.federation import Federation
 from coframe.simulation.genesis import build_assets, create_open_config
 from coframe.simulation.warehouse import generate_mixed_episodes
 from tests.aggregation.test_conversion import CONFIG as VERSION_1_CONFIG
-from tests.known_issues.pools import MODEL, STEM, create_definition, measure_error, measure_improvement
+from tests.known_issues.pools import MODEL, STEM, measure_error, measure_improvement
 from tests.known_issues.preconditions import check_precondition
-from tests.protocol.test_standings import apply_verdicts
 from tests.release.vectors import RECORD
 
 SEED = 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 2 recomputes a sample of the probes")
-def test_version_2_refuses_every_false_probe_embedding():
-    definition = create_definition(2)
-    gates = replace(definition.config.gates, checked_probe_count=48)  # As `full` has.
-    context = Federation(definition, SEED, 1, gates).open_round()
-    payload = build_payload(context.config, context.assets, IDENTITY, context.base_weights, context.base_weights >> 12)
-    check_precondition(context.evaluate_without_audit(payload).refusal is None, "the true payload was refused")
-    refusals = []
-    for embedding in get_probe_embeddings(payload)[:16]:
-        embedding[0] += 1
-        refusals.append(context.evaluate_without_audit(payload).refusal)
-        embedding[0] -= 1
-    assert refusals.count(None) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion keeps only part of a version 1 head")
@@ -56,10 +37,7 @@ def test_converted_head_is_as_good_as_one_with_the_same_training_in_the_new_form
     assert measure_error(new_model, converted) - measure_error(new_model, new_head) < 0.01
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="format version 3 keeps its low outer rate after a revert"
-)
-def test_version_3_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new_one(definition, sites):
+def test_old_pool_with_the_genesis_weights_learns_half_as_fast_as_a_new_one(definition, sites):
     expected = measure_improvement(Federation(definition, SEED, 1), sites[:8], 6)
     check_precondition(expected > 0.005, f"a new pool lowers the error by {expected:.4f}")
     reverted = Federation(definition, SEED, 1)
@@ -67,16 +45,7 @@ def test_version_3_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new
     assert measure_improvement(reverted, sites[:8], 6) / expected > 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 3 excuses every round_timeout")
-def test_version_3_suspends_a_site_that_ends_every_audit_in_round_timeout():
-    standing = apply_verdicts(dict.fromkeys(range(1, 1000), Reason.ROUND_TIMEOUT), 3, [None, None])
-    assert standing is not None and standing.suspension_count > 0
-
-
-VERSION_2_SHOWS_PENALTIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its record has all penalties")
-
-
-@pytest.mark.parametrize("version", [pytest.param(2, marks=VERSION_2_SHOWS_PENALTIES), 3, 4])
+@pytest.mark.parametrize("version", [3, 4, 5])
 def test_signed_round_record_names_no_penalized_site(version):
     record = replace(RECORD, version=version, history=GateHistory({"penalized-site": 5}))
     assert b"penalized-site" not in encode_message(get_round_format(version).records.redact_record(record))

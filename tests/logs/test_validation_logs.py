@@ -25,8 +25,8 @@ async def test_replaced_episodes_stay_withheld_and_replay_after_a_restore(tmp_pa
     (tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     options = "--config", tmp_path / "pool.toml", "--quorum", 1
     await run_command("pool", "init", tmp_path / "pool", *options)
-    credentials, administrator = ("--credentials", tmp_path / "pool/admin"), load_credentials(tmp_path / "pool/admin")
-    async with LocalCluster(tmp_path / "pool"), PoolClient(administrator) as client:
+    credentials = "--credentials", tmp_path / "pool/admin"
+    async with LocalCluster(tmp_path / "pool"), PoolClient(load_credentials(tmp_path / "pool/admin")) as client:
         await run_command("pool", "enroll", "north", *credentials, "--output-directory", tmp_path / "invitations")
         await join_site(tmp_path, "north")
         for index in range(3):
