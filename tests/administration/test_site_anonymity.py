@@ -117,7 +117,7 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
             send_request(method, target, is_signed=False)
     send_request("POST", LOG_SYNC_PATH, body=encode_message(WitnessReport(None, None)))
     assert b'"ciphertext"' in replies[f"POST {LOG_SYNC_PATH}"]
-    assert b'"secret_hash"' in replies[f"GET /v1/round?version={FORMAT_VERSION}"]
+    assert b'"phase"' in replies[f"GET /v1/round?version={FORMAT_VERSION}"]
     for report in reports:
         number = report.record.round_number
         if (outcome := pool.run_coroutine(pool.sites[OBSERVER].pool.get_outcome(number))).submission is not None:
