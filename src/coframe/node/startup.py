@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node.etcd.write_ahead_log import WAL_PATH
+from coframe.node.legacy_owners import describe_inferred_difference
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.node_set_hashes import check_node_set
 from coframe.node.ownership import (
@@ -50,6 +51,7 @@ class Volume:
     owner: DiskOwner | None
     owner_copy: DiskOwner | None
     has_content: bool  # Metadata, or the genesis weights.
+    inferred_difference: str | None = None  # Of the content, if an earlier release has left no owner.
 
 
 @dataclass(frozen=True)
@@ -119,14 +121,21 @@ def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
         directory.blobs_directory: has_genesis,
     }
     is_intact, recovered_node_set = check_node_set(directory.path)
+    requires_owners = (
+        bool(directory.load_pool_record().requires_owners) or (directory.path / LEGACY_RESTORED_NAME).exists()
+    )
+
+    def inspect_volume(path: Path, has_content: bool) -> Volume:
+        first, copy = read_owner(path / OWNER_FILE_NAME), read_owner(path / OWNER_COPY_FILE_NAME)
+        is_inferred = not (requires_owners or first or copy)
+        difference = describe_inferred_difference(directory, path, owner) if is_inferred else None
+        return Volume(path, first, copy, has_content, difference)
+
     return DiskState(
         directory,
         owner,
-        tuple(
-            Volume(path, read_owner(path / OWNER_FILE_NAME), read_owner(path / OWNER_COPY_FILE_NAME), has_content)
-            for path, has_content in contents.items()
-        ),
-        bool(directory.load_pool_record().requires_owners) or (directory.path / LEGACY_RESTORED_NAME).exists(),
+        tuple(inspect_volume(path, has_content) for path, has_content in contents.items()),
+        requires_owners,
         has_metadata=has_database or has_log,
         is_unused=has_genesis and not _has_pool_files(directory),
         has_initial_records=directory.initial_records_path.exists(),
@@ -142,7 +151,8 @@ def collect_disk_state(directory: NodeDirectory, node_index: int) -> DiskState:
 def _find_foreign_volume(state: DiskState) -> str | None:
     for volume in state.volumes:
         owners = list(filter(None, (volume.owner, volume.owner_copy)))
-        for difference in filter(None, (owner.describe_difference(state.expected_owner) for owner in owners)):
+        differences = [owner.describe_difference(state.expected_owner) for owner in owners]
+        for difference in filter(None, (*differences, volume.inferred_difference)):
             return f"{volume.path} belongs to {difference}; {FOREIGN_VOLUME_REMEDY}"
         if not owners and volume.has_content and state.requires_owners:
             return (

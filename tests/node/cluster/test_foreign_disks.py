@@ -3,20 +3,25 @@
 import asyncio
 import shutil
 import subprocess
+from functools import partial
 from itertools import product
 from pathlib import Path
 
 import psutil
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.admin.local_cluster import NODE_COMMAND, LocalCluster
 from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pool_directory import create_pool
-from coframe.node.etcd.write_ahead_log import WAL_PATH
+from coframe.node.etcd.write_ahead_log import DATABASE_PATH, WAL_PATH
+from coframe.node.keys.key_files import read_trust_chain
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_COPY_FILE_NAME, OWNER_FILE_NAME
 from coframe.node.startup import StartRefusalError, prepare_node_directory
 from coframe.replay.verification import replay_pool
+from coframe.storage.blobs.directory import infer_node_indices
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
 from tests.node.cluster.training_pool import TrainingPool
@@ -146,11 +151,47 @@ def test_the_disk_of_an_earlier_release_opens_only_in_its_own_pool(tmp_path, nam
     check_start_refusal(NodeDirectory(stored), "no intact owner.json")  # Only its first start accepts such a volume.
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 wrote no owner.json")
-def test_the_first_start_after_an_upgrade_refuses_an_unowned_disk_of_another_pool(tmp_path):
+@pytest.mark.parametrize("volume", VOLUMES[:2])
+def test_the_first_start_after_an_upgrade_refuses_an_unowned_disk_of_another_pool(tmp_path, volume):
     for name in ("v2", "v4"):
         extract_archive(name, tmp_path / name)
-    check_refusal(tmp_path / "v4/pool/node-0", 0, tmp_path / "v2/pool/node-0", "data", "nothing was changed")
+    check_refusal(tmp_path / "v4/pool/node-0", 0, tmp_path / "v2/pool/node-0", volume, "belongs to pool")
+
+
+def remove_owners_as_in_an_earlier_release(*node_paths: Path) -> None:
+    """Such a release's ``pool.json`` also has the ID that the records name."""
+    for directory in map(NodeDirectory, node_paths):
+        delete_owner_files(directory.path)
+        record, chain = directory.load_pool_record(), read_trust_chain(directory)
+        identity = replace(record.identity, pool_id=chain.pool_id) if chain else record.identity
+        directory.save_pool_record(replace(record, identity=identity, requires_owners=UNSET))
+
+
+async def test_the_first_start_after_an_upgrade_refuses_the_unowned_volumes_of_another_node(pool_path):
+    first, second = pool_path / "node-1", pool_path / "node-2"
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path):
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        for path in (first, second):
+            await wait_until(partial(asyncio.to_thread, infer_node_indices, path / "data/blobs"))
+        await asyncio.sleep(0.5)  # etcd commits its database every 0.1 s.
+    remove_owners_as_in_an_earlier_release(first, second)
+    for volume in VOLUMES[:2]:
+        check_refusal(first, 1, second, volume, "belongs to node 2")
+    shutil.rmtree(second / "data/blobs")  # Only the name of its etcd member is left.
+    check_refusal(first, 1, second, "data", "belongs to node 2")
+    prepare_node_directory(NodeDirectory(first), 1)
+
+
+@pytest.mark.parametrize("name", ["metadata.sqlite-wal", f"etcd/state/{DATABASE_PATH}"])
+def test_an_unowned_disk_from_before_the_first_round_opens_only_in_its_own_pool(directory, name):
+    """No record of such a disk names its pool."""
+    remove_owners_as_in_an_earlier_release(directory.path)
+    (path := directory.data_directory / name).parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(f"member_keys/{'1' * 64}")
+    check_start_refusal(directory, "belongs to the pool of member key")
+    path.write_text(f"{path.read_text()} member_keys/{directory.load_pool_record().administrator.public_key}")
+    prepare_node_directory(directory, 0)
 
 
 def test_the_owner_file_of_an_earlier_release_is_read(tmp_path):

@@ -3,8 +3,6 @@
 import shutil
 
 import pytest
-from msgspec import UNSET
-from msgspec.structs import replace
 
 from coframe.admin.pool_directory import create_pool
 from coframe.node import startup
@@ -17,7 +15,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.sqlite import create_database
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log
-from tests.node.cluster.test_foreign_disks import check_start_refusal, delete_owner_files
+from tests.node.cluster.test_foreign_disks import check_start_refusal, remove_owners_as_in_an_earlier_release
 from tests.node.cluster.test_guard import ADDRESSES
 
 RESTORED_RECORDS = InitialRecords({"saved": "old"}, "saved")
@@ -25,10 +23,9 @@ RESTORED_RECORDS = InitialRecords({"saved": "old"}, "saved")
 
 def convert_to_earlier_release(directory: NodeDirectory, is_restored: bool = True) -> NodeDirectory:
     """Add the files of an earlier release's `pool init` or `pool restore`, and remove those that it never wrote."""
-    delete_owner_files(directory.path)
+    remove_owners_as_in_an_earlier_release(directory.path)
     for path in (directory.initial_records_path, directory.founding_nonce_path):
         path.unlink(missing_ok=True)
-    directory.save_pool_record(replace(directory.load_pool_record(), requires_owners=UNSET))
     (directory.path / "first-start").touch()
     if is_restored:
         (directory.path / "initial-records.json").write_bytes(encode_message(RESTORED_RECORDS))

@@ -5,7 +5,7 @@ import pytest
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs import Redundancy, StorageOptions, get_submission_directory, read_maintenance_status
-from coframe.storage.blobs.directory import PieceDirectory
+from coframe.storage.blobs.directory import PieceDirectory, infer_node_indices
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.space import measure_directory_size
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
@@ -118,6 +118,7 @@ async def test_intact_pieces_return_from_the_quarantine(start_cluster, has_old_n
         assert sum(not directory.verify_piece(piece) for piece in directory.list_pieces(1)) == 3
         for path in list(directory.quarantine_directory.iterdir()) if has_old_names else ():
             path.rename(path.with_name("-".join(["1", *path.name.split("-")[-2:]])))
+        assert infer_node_indices(directory.path) == {node}
     await pool.run_passes()
     await pool.check_reads(0)
     await pool.run_until_idle()

@@ -12,6 +12,7 @@ import time
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 
 import structlog
@@ -22,7 +23,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.erasure import encode_chunks
+from coframe.storage.blobs.erasure import MAX_SHARD_COUNT, encode_chunks
 from coframe.storage.blobs.file_io import (
     convert_damage_errors,
     list_names,
@@ -41,6 +42,7 @@ from coframe.storage.files import create_directory, fsync_directory
 
 PIECES_DIRECTORY_NAME = "pieces-v1"
 QUARANTINE_DIRECTORY_NAME = "quarantine"
+SHARD_SAMPLE_COUNT = 16
 MAX_PARTIAL_IDLE_S = 10.0
 MAX_VERIFIED_FILE_COUNT = 1024
 BLOCK_SIZE = 256 << 10  # Each download of a full copy holds one block. It divides a stripe.
@@ -83,6 +85,22 @@ def _read_chunk(path: Path, piece: Piece, stripe_index: int) -> tuple[memoryview
     checksum = memoryview(bytearray(_CHECKSUM.size))
     read_range(path, piece.size + stripe_index * _CHECKSUM.size, checksum)
     return chunk, _CHECKSUM.unpack(checksum)[0]
+
+
+def infer_node_indices(blobs_directory: Path) -> set[int]:
+    """Return the nodes that wrote a sample of the shards, quarantined ones included. Changes no file."""
+    indices = set()
+    for paths in (
+        get_submission_directory(blobs_directory).glob("*/*.k[2-4]"),
+        (blobs_directory / QUARANTINE_DIRECTORY_NAME).glob("*.k[2-4]"),
+    ):
+        for path in islice(paths, SHARD_SAMPLE_COUNT):
+            # A checksum depends on the node's index, but on neither the blob's kind nor its round.
+            if piece := _parse_piece_name("-".join(path.name.split("-")[-2:]), BlobKind.SUBMISSION, 0):
+                with suppress(IntegrityError, OSError):
+                    chunk, checksum = _read_chunk(path, piece, 0)
+                    indices |= {i for i in range(MAX_SHARD_COUNT) if piece.compute_checksum(i, 0, chunk) == checksum}
+    return indices
 
 
 class PieceDirectory:
