@@ -116,7 +116,7 @@ Both failures of `links` overlapped a test suite with [real-time priority](bugs/
 ## Release 0.3.0
 
 A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 30 to 215, and then wrote the fixes below.
-[docs/faults.md](../docs/faults.md) has the figures. No run lost a saved delta, forked the chain or showed a site another's data.
+[Another entry](figures-0.3.0.md#fault-results) has the figures. No run lost a saved delta, forked the chain or showed a site another's data.
 
 | Run | Earlier runs | Last run |
 |---|---|---|

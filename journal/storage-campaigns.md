@@ -131,7 +131,7 @@ On ff3f4f8, five shards ran the other 170 cases, the failed one included. All re
 
 ## 2,000 rounds
 
-`python -m benchmarks.faults.long_running_pool DIRECTORY`, once, on dea310d. All rounds ended, in 1,578 s, beside a backup and a matching replay. [Sizing](../docs/sizing.md#a-pool-after-2000-rounds) has the sizes.
+`python -m benchmarks.faults.long_running_pool DIRECTORY`, once, on dea310d. All rounds ended, in 1,578 s, beside a backup and a matching replay. [Sizing](figures-0.3.0.md#a-pool-after-2000-rounds) has the sizes.
 In the 20 samples, submissions took at most 11.3 MB, revisions 3.6 MB, and assets and reports 28.3 MB, of a capacity of 59.3 MB.
 
 etcd's database and snapshots grew by 4.1 kB a round. The manual said 3 kB, and `pool init` counted 4.0 kB; it now counts 4.5 kB.

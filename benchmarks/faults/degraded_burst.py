@@ -1,7 +1,7 @@
 """Compares a burst in which one node is slow or lost with the healthy burst before it, on this machine.
 
 Each condition gets a new pool and three rounds: one to warm up, a healthy one and the degraded one. A slowdown starts
-with the burst's first byte, so the nodes know nothing of it beforehand. ``docs/faults.md`` has the results.
+with the burst's first byte, so the nodes know nothing of it beforehand. ``journal/figures-0.3.0.md`` has the results.
 """
 
 import dataclasses

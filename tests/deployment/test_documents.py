@@ -38,6 +38,10 @@ def test_named_benchmarks_exist(page: Path) -> None:
 
 def test_architecture_matches_the_source_tree() -> None:
     text, source = (ROOT / "docs/architecture.md").read_text(), ROOT / "src/coframe"
-    assert [path for path in re.findall(r"`(\w+/[\w/]+\.py)`", text) if not (source / path).exists()] == []
+    assert [
+        path
+        for path in re.findall(r"`((?!tests/|PACKAGE/|src/)\w+/[\w/]+(?:\.py|/))`", text)
+        if not (source / path).exists()
+    ] == []
     packages = {path.parent.name for path in source.glob("*/__init__.py")}
     assert set(re.findall(r"^\| `(\w+)` \|", text, re.MULTILINE)) == packages

@@ -27,8 +27,9 @@ def test_benchmark_workload_is_valid(path: Path) -> None:
     assert load_workload(path).run.participant_count > 0
 
 
-def test_documented_workload_is_valid(tmp_path: Path) -> None:
-    text = (ROOT_DIRECTORY / "docs/simulation.md").read_text().split("```toml")[1].split("```")[0]
+@pytest.mark.parametrize("page", ["docs/simulation.md", "docs/formats/workload.md"])
+def test_documented_workload_is_valid(tmp_path: Path, page: str) -> None:
+    text = (ROOT_DIRECTORY / page).read_text().split("```toml")[1].split("```")[0]
     (tmp_path / "workload.toml").write_text(text)
     assert len(load_workload(tmp_path / "workload.toml").fault) == 1
 

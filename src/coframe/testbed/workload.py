@@ -1,4 +1,4 @@
-"""The workload file. ``docs/simulation.md`` describes each key."""
+"""The workload file. ``docs/formats/workload.md`` describes each key."""
 
 import math
 import random

@@ -38,7 +38,7 @@ _SIMULATE_COMMAND = LazyCommand(
     "simulate",
     "simulate:simulate_workload",
     "Run a workload file over real sockets and disks. It writes summary.json, history.jsonl and bundle/.",
-    Argument(["workload_path"], metavar="WORKLOAD.toml", type=FILE, help="See docs/simulation.md."),
+    Argument(["workload_path"], metavar="WORKLOAD.toml", type=FILE, help="See docs/formats/workload.md."),
     Option(["--output-directory", "-o"], type=DIRECTORY, required=True, help="For the results and the logs."),
     Option(
         ["--processes", "process_count"],

@@ -1,7 +1,7 @@
 """The time policy of a round: when it closes, when an audit times out and when the next round opens.
 
 It reads no clock and does no I/O. Times are seconds of round time, which starts at the opening and stops while no
-majority of the nodes works. ``docs/timing.md`` states the rules.
+majority of the nodes works. ``docs/formats/timing-rules.md`` states the rules.
 """
 
 import math
