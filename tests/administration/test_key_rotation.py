@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin import key_changes
+from coframe.admin.key_rotation import rotate_certificates
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pki import MAX_CROSS_CERTIFICATE_COUNT
 from coframe.admin.root_key import RootKeyFile, get_root_key_path
@@ -66,7 +67,7 @@ class KeyPool(TrainingPool):
         credentials = load_credentials(self.get_site_directory("a"))
         credentials = credentials.with_node_urls((self.cluster.settings.get_api_url(node_index),))
         async with PoolClient(credentials, ClientOptions(retry_timeout_s=3)) as client:
-            return (await client.get_head()).signer
+            return (await client.list_revisions(0, 1))[0].signer
 
 
 @pytest.fixture
@@ -269,11 +270,34 @@ async def test_old_copy_of_a_node_undoes_no_revocation(pool: KeyPool, tmp_path: 
     await pool.cluster.stop()
     shutil.rmtree(path)
     shutil.copytree(tmp_path / "snapshot", path)
+    offline_path = pool.root_key_path.rename(tmp_path / "offline")  # The cluster would certify the node's new key.
     pool.cluster.start()
     await pool.cluster.wait_until_ready()
     with pytest.raises(UnavailableError, match="has not certified this node's key"):  # The site has sent its chain.
         await pool.fetch_signer(0)
+    offline_path.rename(pool.root_key_path)
     assert list_node_keys(await pool.run_json_command("rotate-node-key")) == [await pool.fetch_signer(0)]
+
+
+@pytest.mark.parametrize("command", ["rotate-node-key", "rotate-api-authority"])
+async def test_runbook_resumes_a_snapshot_from_before_a_rotation(pool: KeyPool, tmp_path: Path, command: str):
+    path, arguments = pool.directory / "node-0", [pool.directory] * (command == "rotate-api-authority")
+    await pool.run_command(command, *arguments)  # The snapshot's chain then has a key pair of its own.
+    await pool.run_round(1)
+    await pool.cluster.stop()
+    shutil.copytree(path, tmp_path / "snapshot")
+    pool.cluster.start()
+    await pool.wait_for_recovery()
+    await pool.run_command(command, *arguments)
+    await pool.run_round(2)
+    await pool.cluster.stop()
+    shutil.rmtree(path)
+    shutil.copytree(tmp_path / "snapshot", path)
+    rotate_certificates(pool.directory)
+    pool.cluster.start()
+    await pool.cluster.wait_until_ready()
+    await pool.run_command("reconcile", "--wait-s", 60)
+    assert (await pool.run_round(3))[0].revision == 3
 
 
 async def test_node_changes_certify_and_revoke_keys(pool: KeyPool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch):

@@ -66,6 +66,8 @@ def reconcile_pool(
             )
             while (status := await fetch_recovery_status(client)).state == "recovering":
                 await asyncio.sleep(POLL_INTERVAL_S)
+        if root_key_path.exists():  # One certified node suffices to resume.
+            await update_node_certificates(client, root_key_path)
         last_round = (await client.get_settings()).last_round
         is_paused = last_round is not None and last_round <= status.round_number
         return status, [member.name for member in await client.list_members() if member.is_revoked], is_paused

@@ -72,6 +72,7 @@ def update_node_keys(
     """Delete the keys that ``key_set`` has replaced, and generate one for a new ``request_id``.
 
     A node whose key was revoked generates no other without a request, so no command certifies it by accident.
+    A snapshot from before a rotation does: it lacks the request, and the private key that the root has certified since.
     """
     if key_set is None and request_id is None:  # The nodes still share one key.
         return LocalKeys(None, None)
@@ -86,6 +87,8 @@ def update_node_keys(
             keys = [item for item in keys if item.public_keys.signing_key not in key_set.revoked_keys]
             certified = next((item for item in keys if item.public_keys == key_set.get_node_keys(node_index)), None)
             keys = keys[keys.index(certified) :] if certified else keys
+            if not keys and key_set.get_node_keys(node_index) is not None:
+                keys = [PrivateKeys.generate()]
         if (updated := _StoredKeys(tuple(item.seed for item in keys), answered_id)) != (stored or _StoredKeys()):
             try:
                 _write_keys(directory, updated)
@@ -121,13 +124,19 @@ def save_trust_chain(directory: NodeDirectory, chain: TrustChain) -> None:
 
 
 def install_api_key_pair(directory: NodeDirectory, key_pair: str) -> None:
-    """Replace the node's key pair, unless it is already of the same authority, as after `pool rotate-certificates`."""
+    """Replace the node's key pair, unless `pool rotate-certificates` has issued it from that authority or a later one.
 
-    def get_authority_id(content: bytes) -> x509.AuthorityKeyIdentifier:
-        extensions = x509.load_pem_x509_certificate(content).extensions
-        return extensions.get_extension_for_class(x509.AuthorityKeyIdentifier).value
+    The chain in a node's snapshot can be older than its ``keys/``.
+    """
+
+    def list_authority_ids(content: bytes) -> list[x509.AuthorityKeyIdentifier]:
+        """The cross certificates name the earlier authorities."""
+        return [
+            certificate.extensions.get_extension_for_class(x509.AuthorityKeyIdentifier).value
+            for certificate in x509.load_pem_x509_certificates(content)
+        ]
 
     with suppress(ValueError, x509.ExtensionNotFound):
-        if get_authority_id(directory.api_key_pair_path.read_bytes()) == get_authority_id(key_pair.encode()):
+        if list_authority_ids(key_pair.encode())[0] in list_authority_ids(directory.api_key_pair_path.read_bytes()):
             return
     write_file_atomically(directory.api_key_pair_path, key_pair.encode(), PRIVATE_FILE_MODE)
