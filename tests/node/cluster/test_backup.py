@@ -272,7 +272,7 @@ async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backu
         shutil.rmtree(pool_path / "node-0")
         snapshot_path.rename(pool_path / "node-0")
         cluster.start()
-        assert (await pool.administrator.get_head()).message.number == 1
+        assert (await pool.administrator.list_revisions())[-1].message.number == 1
         previous = Backup(tmp_path / backup_name).manifest
         async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=0)) as client:
             with pytest.raises(CoframeError, match="read-only"):

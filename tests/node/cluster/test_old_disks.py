@@ -54,6 +54,11 @@ async def allow_rounds_in_metadata(cluster: LocalCluster, last_round: int) -> No
         await store.transact({}, {SETTINGS_KEY: encode_message(replace(settings, last_round=last_round))})
 
 
+async def get_head_once(pool: TrainingPool) -> None:
+    async with PoolClient(pool.credentials, ClientOptions(retry_timeout_s=0)) as client:
+        await client.get_head()
+
+
 async def list_headers(pool: TrainingPool) -> list:
     return [signed.message for signed in await pool.administrator.list_revisions()]
 
@@ -77,6 +82,8 @@ async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answer
         await pool.wait_for_recovery("a")
         await allow_rounds_in_metadata(cluster, 2)
         assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
+        with expect_refusal(Reason.UNAVAILABLE):  # A client without state would go back to revision 1.
+            await get_head_once(pool)
         await recover_pool(pool, "a")
         assert (await pool.run_round(3))[0].revision == 3
         assert (await list_headers(pool))[:3] == published

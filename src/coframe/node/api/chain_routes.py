@@ -35,6 +35,7 @@ def _get_page(call: Call) -> tuple[int, int]:
 
 
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
+    await call.context.ledger.log.require_serving()  # The disks may be old, and a client without state cannot tell.
     head = await call.context.ledger.find_final_head(await call.context.view.refresh())
     return call.context.runtime.keys.signer.sign_message(head)
 
