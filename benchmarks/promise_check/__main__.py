@@ -23,6 +23,7 @@ from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
 from .processes import NEW_PROGRAM, LocalPool, Program
 from .record import Record
+from .rollbacks import check_rollbacks
 from .rosters import check_rosters
 from .scenarios import check_members, check_upgrade
 
@@ -156,6 +157,15 @@ def run_rosters_scenario(directory: Path) -> None:
     """Check the default quorum, who reads the pool log, and that a restore keeps revocations and suspensions."""
     with LocalPool(directory) as pool:
         report_violations(check_rosters(pool))
+
+
+@app.command("rollbacks")
+def run_rollbacks_scenario(
+    directory: Path, logs: Path, steps: list[str], node_count: int = 3, first_port: int = 17400
+) -> None:
+    """Run STEPS under load, such as: snapshot rotate-node-key round rollback runbook check replay."""
+    with LocalPool(directory) as pool:
+        report_violations(check_rollbacks(pool, logs.absolute(), node_count, first_port, steps))
 
 
 @app.command("mistakes")
