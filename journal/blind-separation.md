@@ -3,7 +3,7 @@
 ## Problem
 
 In a pool of 20 sites, a member recovers 4 to 14 unnamed floor plans from 96 revisions ([the tables](privacy-measurements.md#a-day-of-revisions)).
-**Nothing below was adopted.** [Steady shares](steady-shares.md) later closed the leak.
+**Nothing below was adopted.** [Steady shares](steady-shares.md) later stopped these attacks.
 
 ## What varies
 

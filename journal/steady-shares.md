@@ -1,4 +1,6 @@
-# Steady shares: revisions without floor plans
+# Steady shares
+
+**This rule closes one channel, and not the leak.** It stops the methods that read the variation of the sites' shares. A method that reads the published weights themselves still recovers most floor plans; see [the privacy page](../docs/privacy.md).
 
 ## Problem
 
@@ -54,7 +56,10 @@ which is worse than any attack on version 4. References older than two rounds no
 | 20% absent, 72 rounds | 2 of 20 | 3.3% | A site whose weight had fallen to a third, so that its reference grew old; one that missed three rounds in a row |
 | 3 sites leave and 3 join, 96 rounds | 3 of 20 | 2.0% | Two that left, and one that was absent while those filled the limit |
 
-So the limit is now 256 plus a sixteenth of the round's weight, about 500 at 20 sites, and a reference needs half of the steady weight. **These two runs were not repeated with those values.**
+So the limit is now 256 plus a sixteenth of the round's weight, about 500 at 20 sites, and a reference needs half of the steady weight. The same two runs then gave **2 of 20** (others 1.3%) and **1 of 20** (2.7%), so frequent absences still leave a small leak.
+
+**Turnover costs learning.** The run in which three sites leave and three join ended at 0.341 / 0.327, against 0.329 / 0.311 without steady shares: 94% of the improvement, and 89% at 5 steps, on one seed.
+The likely cause is that a departed site's reference pushes in one direction for 64 rounds; the joiners' low weights are another. A faster fade is untried.
 
 ## The pool size
 

@@ -291,7 +291,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | memory error in an evaluation | fixed | [evaluation-memory-error](evaluation-memory-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_confirmed_verdicts.py`, `aggregation/test_changed_loader_inputs.py` |
 | model 1, 4, 14 | open | [audit-sampling](audit-sampling.md) | `known_issues/test_audit_sampling.py`, `audit/test_bounds.py` |
 | model 2 | open | [floor-plan-disclosure](floor-plan-disclosure.md) | `known_issues/test_privacy.py` |
-| model 3 | open | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
+| model 3 | fixed | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
 | model 5 | open in part | [video-topic-corrupt-frames](video-topic-corrupt-frames.md), [vp9-loss-hidden-by-times](vp9-loss-hidden-by-times.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
 | model 6 | open | [log-reader-limits](log-reader-limits.md) | `logs/test_undetectable_faults.py`, `logs/test_lerobot_alignment.py` |
 | model 7 | open in part | [small-pool-regression](small-pool-regression.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
@@ -299,7 +299,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | model 9 | fixed in format 4 | [quorum-counts-deltas-not-weight](quorum-counts-deltas-not-weight.md) | `aggregation/test_version4_rounds.py`, `administration/test_weight_cap.py`, `known_issues/test_format3_combining.py` |
 | model 10 | open | [old-format-limits](old-format-limits.md) | `known_issues/test_old_formats.py` |
 | model 11 | open in part | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
-| model 12 | open | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
+| model 12 | fixed | [harm-within-the-gates](harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
 | model 15 | fixed | [restored-site-forgets-seeds](restored-site-forgets-seeds.md) | `site/test_limits.py` |
 | model 16 | fixed | [portable-aes-timing](portable-aes-timing.md) | `audit/test_constant_time.py`, `audit/test_native.py` |
 | model 17, cluster 26 | fixed in format 4 | [replay-accepts-dropped-momentum](replay-accepts-dropped-momentum.md) | `administration/test_revert_records.py` |

@@ -11,7 +11,8 @@
   The cost: a pool whose withheld episodes are unlike its sites' keeps reverting until the administrator replaces them. `test_regression_is_skipped_after_repeated_reverts` in
   `tests/aggregation/test_version4_rounds.py` shows the fix, and is expected to fail for version 3 in `tests/known_issues/test_format3_combining.py`.
   A pool from 0.2.0 or earlier has no withheld episodes until `pool configure --validation-logs`. It still publishes such results, if their ratios are below 1.
-- **Tests:** `tests/known_issues/test_learning.py`, expected to fail, with a tiny model. The ranges are over three round seeds, of which the tests fix one.
+- **Models 3 and 12 are fixed in format version 5**, by [a reputation](../reputation.md) that replaces the filters and the effect limit. An adapted coalition still costs up to 15%.
+- **Tests:** `tests/known_issues/test_learning.py`, of which those for open IDs are expected to fail. The table is for version 4, with a tiny model. The ranges are over three round seeds, of which the tests fix one.
 
 | ID | Test | Measured |
 |---|---|---|
