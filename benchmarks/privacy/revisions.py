@@ -5,6 +5,7 @@ python -m benchmarks.privacy.revisions --sites 20 --seed 1 --output observations
 All sites are honest and hold 32,000 transitions. The member trains simulated warehouses from published revisions, and
 fits a map from a delta to a floor plan. It is given each round's exact outer step, which a real member must estimate.
 20 sites take about 9 core-minutes. ``benchmarks.privacy.separation`` attacks the saved observations again in seconds.
+``benchmarks.privacy.first_layer`` reads the weights themselves, and needs the observations of several seeds.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from benchmarks.privacy.aggregates import MODEL, STEM, build_shelf_maps, compute_auc, train_delta
+from benchmarks.privacy.first_layer import get_first_layer
 from benchmarks.privacy.separation import attack_observations, center_rows, decode_maps, get_prior, solve_ridge
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
@@ -98,11 +100,12 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
     site_seeds = range(100_000 * arguments.seed, 100_000 * arguments.seed + arguments.sites)
     sites, held_out = create_sites(site_seeds, arguments), generate_held_out_episodes(STEM)
     names = "mean_deltas", "weights", "reputations", "fill_weights", "simulated_deltas", "simulated_maps"
-    rows: dict[str, list] = {name: [] for name in names}
+    rows: dict[str, list] = {name: [] for name in (*names, "first_layers")}
     ratios = [measure_held_out_ratios(MODEL, federation.weights, held_out, 16384)[:2]]
     for round_index in range(arguments.rounds):
         verdicts, metrics, skip = federation.run_round(sites)
         if skip is None:
+            rows["first_layers"].append(get_first_layer(federation.weights))
             rows["mean_deltas"].append(np.float16(federation.invert_outer_step(metrics) / DELTA_UNIT))
             rows["weights"].append([0 if item.refusal else item.measurements.weight for item in verdicts])
             rows["reputations"].append([0 if item.refusal else item.measurements.reputation for item in verdicts])
