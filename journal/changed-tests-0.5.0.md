@@ -1,0 +1,75 @@
+# The tests that changed between 0.4.0 and 0.5.0
+
+Release 0.5.0 replaces the recovery, the readers' heuristics, the seed files and the live rounds of old formats, so many tests went with their mechanisms. A test that is rewritten together with its code
+can lose its fault unnoticed. **This reading is a model's,** one that wrote none of the changes. It read the whole diff from `90d45c92` of `tests/` and of the fault benchmarks, and ran only what it changed.
+Of 2,098 test functions, about 150 no longer exist under their name. The authors' own lists were a starting point; most findings below were not on them, or were listed as harmless.
+
+## Bugs that the old assertions showed
+
+| Old test | What had changed | What the restored test showed | Test now |
+|---|---|---|---|
+| `test_start_check.py`: sites are awaited on disks that recorded no releases; `test_rollback_proof.py` | Deleted. The pool log covers only pools that have one. | **A fork.** An upgrade on a stale 0.4.0 disk opened round 3 on revision 1, while the site held revision 2. | `test_stored_backups.py::test_upgrade_on_a_snapshot_that_lacks...` |
+| `test_start_check.py`: a site that was upgraded after the snapshot | Deleted | A disk from before the upgrade stalled the pool for good, since the node refused the members' trust chain. | `test_stored_backups.py::test_snapshot_from_before_the_upgrade...` |
+| `test_restore.py`: a backup from before any site joined waits for the invited | Waited only for sites that the administrator had seen | The restore resumed without the site that held revision 1. | The old name again |
+| `test_foreign_disks.py`: volumes without owner files | Deleted with the inference of owners | The first start after the upgrade claimed a 0.2.0 volume of another pool. | Three tests of unowned disks; `node/legacy_owners.py` |
+| `test_cluster_lock.py`: values of 0.2.0 | Removed as serving old programs | The value is stored data. No node could take the lock, which a change of the members needs. | The old values again |
+| `test_changed_logs.py`: idle starts | The idle rows were 1 instead of 0 | With 0, an episode that 0.3.0 held out was trained on: the trimmed rows changed its key. | Both values |
+| `test_frame_bursts.py`: recorder stalls | The least step count fell from 60 to 51 | Under the true `evenly_spaced_bursts`, all 104 steps spanned 2 or 4 frames instead of 3: the period was 19 ms for 33 ms. | 60 again, under that assumption |
+
+## Weaker tests that are strict again, without a bug
+
+| Old test | What was lost | Now |
+|---|---|---|
+| `test_old_disks.py`: no round opens; the override publishes nothing | Neither assertion could fail: the disks allowed no further round, and the audit was unanswered. The wait fell from 3 s to 1 s. | Both conditions and the wait are back |
+| `test_old_disks.py`: a reissue after a revocation | The case | `test_a_reissue_after_a_revocation_outlives_a_rollback` |
+| `test_reconciliation.py`: 300 lost rounds, killed midway | Any test with more than one transaction of lost rounds | `test_recovery_that_is_killed_among_many_lost_rounds...`, with 129, in three transactions |
+| `test_reconciliation.py`: a revoked site supplies the head | That it reads nothing else | Asserted during and after the recovery |
+| `test_restore.py`: tampered reports | Forged and unlinked headers | `test_forged_headers_are_refused...` |
+| `test_backup.py`: three tests of rollbacks | A pool that stops during a backup; the prefix check had no test | `test_pool_that_enters_a_recovery...`, `test_pool_that_has_abandoned_a_revision...` |
+| `test_upgrade.py`: an old backup and a later round | A site that is ahead of a backup without a log | `test_backup_of_an_earlier_release_waits_for_the_site...` |
+| `test_rolling_upgrade.py`; the upgrade from version 3 keeps its settings | Any upgrade with etcd or a real daemon | `test_replicated_upgrade.py`: three nodes, three daemons, a restart and two replays, in about 2 minutes. Its sites are trials. |
+| `test_{pending_revert,revert_records,weight_cap}.py` in versions 3 and 4 | Any replay of their reverts, skips and capped weights | `test_stored_histories.py`: 0.4.0 runs those scenarios, and this release replays them |
+| `test_site_anonymity.py`, `promise_check/access.py` | `GET /v1/round` only got the refusal for old programs, and the log was not requested | Both are requested in version 5; the benchmark requests only the first |
+| `test_keys.py`, `test_access.py` | The search for the signing key in logs and replies | The node's own seed is searched for |
+| `test_checkpoint_routes.py`: a slow read of weights | Deleted with its file, although its code stayed | `test_interim_replies.py` |
+| `test_client.py`: a stalled checkpoint request | Its counterpart for the log | `test_witness.py::test_delta_is_submitted_while_the_log_request_stalls` |
+| `test_damage.py`: a damaged working copy | The mirror was disabled | With and without it |
+| `test_fault_properties.py`: padded bags | No frame had to be read | Each intact frame, under the true layout if several fit |
+| `test_bag_faults.py`: frequent VP9 losses | A refusal of the whole bag passed | Only for the error-resilient stream, which must be named |
+
+## Deleted or re-stated, and as strict
+
+| Old tests | Their fault is now covered by | Finding |
+|---|---|---|
+| The other tests of the start check, rollback proofs, later reports and checkpoints | `test_pool_mode.py`, `test_log_entries.py`, `test_old_disks.py`, `deterministic/recovery` | Stricter: no timeout ends a wait |
+| Key certificates, merged members, `test_restore_campaign.py` | `test_key_that_was_replaced_after_the_backup...`, `test_older_log_that_arrives_later...`, the campaign | Stricter: revocations must match exactly |
+| A lost upgrade and its assets; old backups | `test_stored_backups.py` | Equal |
+| `first-start`, `served`, copies of the pool directory | `test_pool_founding.py`, `test_repeated_installation.py`, `test_start_state.py` | Equal. An ambiguous restore of 0.3.0 is refused, not guessed. |
+| Online conversion of checksums; node set hashes | `test_an_interrupted_conversion...`, `test_the_node_set_of_an_earlier_release...` | Equal |
+| Seed files (7 tests), restored manifests | `test_challenges.py`, `test_limits.py`, `test_second_challenge_is_refused...` | Stricter: the refusal needs no state |
+| Interrupted answers, displaced streams, moved commitments | `test_resumed_uploads.py`, `test_resumed_transfers.py`, `test_uploads.py` | Equal: wrong bytes store no piece |
+| `test_settings_copy.py`; `NO_PROXY` | `test_manifest.py`, `test_no_proxy.py` | Stricter |
+| Expected failures in `test_undetectable_faults.py` and `test_frame_bursts.py` | The same names; LIBERO and NV12 in one test each | Each asserts that nothing is misread, and that the assumption is offered. Overwritten video bytes, a flipped sign and swapped arms remain expected failures. |
+| Clock steps, late messages, surplus frames, plane boundaries | `test_bag_faults.py`, `test_lerobot_alignment.py` | Equal on misreading. Some intact frames now need an assumption. |
+| Changes of camera, topic and unit; runs of one script | `test_column_identity.py`, `test_rescanned_logs.py`, `test_reencoded_copies.py` | Reversed on purpose: the old tests required the guess |
+| The shared key's rotation; a wrong archive | `test_pool_key.py`, `test_key_rotation.py`, `test_mixed_archives.py` | Stricter, on real nodes |
+| Mixed releases, and the live rounds and expected failures of versions 2 and 3 | `test_upgrade.py`, `test_cluster_version.py` | The fault cannot occur |
+| `deterministic/mutations.py`: nine other seeds | The same tests | Each is where the search for a planted defect starts. The 1,000 clean schedules keep their seeds and faults. |
+| Crafted inputs are refused (expected failure) | Asserts that they pass; `audit/test_harm.py` | An inherent limit, and no fix |
+| The case script of the paused API worker | A copy | It differs only in tolerating that the resumed process is gone |
+
+## Still weaker
+
+- `test_site_errors.py` compares the daemon's report with `site evaluate` within 3%, not exactly, since only the daemon still samples.
+- `test_true_steps_are_read_between_bursts[True]` allows an action error of 1 frame instead of 0.5. It was an expected failure, and the file does not show the least wait.
+- `test_pending_revert.py`: a cancelled revert restores the gates' history without the steady shares.
+- The restart beside an absent node has no limit of 15 s. `test_disks_from_before_a_restore...` runs one node instead of three.
+- No test gives a site a forged proof of a version 2 round.
+- The test of a node that is killed at nine tenths of an upload is new, and waits for the mirror before the kill. It bounds the loss only for a mirror that keeps up.
+
+## Checks of new tests, and wrong guesses
+
+Four mutations each failed a test: a constant founding nonce, a node that does not wait for its founding, an archive marker without its round, and a marker outside the pool log.
+The constant nonce passed the test of reinstalled nodes, and failed only that of the nonce. The restored assertions that showed no bug were not mutated.
+
+I took the re-stated test of oscillation for weaker, and raised `typical_gain` for six rounds. Honest weights fell to 0.34. But the old test left that value alone, and raised gains without raised deltas cannot occur, so I dropped my version.
