@@ -15,7 +15,7 @@ from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Refusal, Submission, Verdict
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
-from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
+from tests.administration.live_pool import OPEN_GATES, WrongRootContributor, create_definition, start_pool
 from tests.administration.test_delta_access import is_readable, run_replay
 from tests.node.api_pool import expect_refusal
 
@@ -27,12 +27,9 @@ def pool_and_report(tmp_path_factory, fixed_secrets):
     """A site fails its audit in the restricted round 1, and takes no part in the open round 2."""
     with start_pool(tmp_path_factory.mktemp("open_reports"), create_definition(20, 2)) as pool:
         for name in ("a", "b", "private-site"):
-            pool.add_site(name)
+            pool.add_site(name, WrongRootContributor(pool.create_source(1)) if name == "private-site" else None)
             pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
         pool.run_command("configure", *OPEN_GATES)
-        client = pool.sites["private-site"].pool
-        send_answer = client.send_answer
-        client.send_answer = lambda number, index, *_, **__: send_answer(number, index, bytes(64))
         assert "private-site" in pool.run_round().standings
         pool.run_command("configure", "--set=delta_access=open")
         yield pool, pool.run_round(["a", "b"])
