@@ -59,9 +59,14 @@ A snapshot of 400 members is 115 kB, of which 40 kB is content, and one of 4,000
 - **A revocation during a recovery waited for the log's adoption.** That passed until restored nodes got keys of their own, and so could not decrypt the log before `pool reconcile`. The third script found it. The request now writes the stored records itself.
 - **Entries became most of a single node's database,** so one changed bit would usually have hit a record without a second copy, and required a restore. A damaged entry is now emptied, and a snapshot replaces it.
 - **An earlier draft served from the newest final snapshot.** A pool that skips rounds without W sites would then grow its log beyond the reply limit.
+- **"A pool without a log has no witness to ask" was a fork.** The first start on an outdated disk of 0.4.0 continued from its head beside a site that held the next revision, which 0.4.0 had caught.
+  Until its next revision, such a pool now asks each witness for later headers, and opens no round before W have answered. Waiting for R would make the upgrade wait for most operators.
+  A child of the head starts the usual recovery. My first fix let the administrator's answer end that recovery, and its test hung once, probably because no command was running. It now awaits the site that sent the header, which also has the weights.
+- **A backup from before the first appointment resumed on the administrator's answer,** before any site could connect, and reissued a round. Such a restore now awaits every joined or invited site, or a later log.
 
 ## What remains
 
+- Between the upgrade and the next revision, an enrolled site that has stolen the earlier shared key can forge a later header of the old format.
 - Appends are serial: 10 to 19 ms a join here, and at least one commit each between regions. A roster file enrolls 500 members in one entry, but each site's own join is one.
 - A site sees that members changed and roughly how many at once. An outcome's padding hides the standings of about half of the sites, and beyond that shows their count in blocks.
 - A round that continues on disks which lost its slots keeps its secret, so a site can get a second draw of challenges in that one round.

@@ -15,7 +15,7 @@ from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.recovery.mode import RepliesCounted
 from coframe.node.recovery.pool_log import RecoveringError
-from coframe.node.recovery.procedure import Recovery
+from coframe.node.recovery.procedure import Recovery, read_awaited_witnesses
 from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
 from coframe.node.recovery.restore import continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
@@ -210,7 +210,7 @@ async def test_pool_of_an_earlier_release_gets_a_log_or_continues_its_recovery(
         await continue_earlier_recovery(earlier)
         await (migrated := Ledger(earlier, NODE_KEYS)).initialize(GENESIS, ADMINISTRATOR, None)
     state = migrated.log.state
-    [change] = await migrated.log.read_witnesses(state)
+    [change] = await read_awaited_witnesses(earlier, migrated.log, state)
     expected = (False, 0, WitnessSet((SITE.name,), 1, 1)) if is_read_only else (True, 1, WitnessSet())
     assert (state.is_serving, state.tail.index, change.witnesses) == expected
 

@@ -143,12 +143,10 @@ async def test_site_of_an_earlier_release_is_told_to_upgrade_and_gets_no_penalty
     await pool.finish_old_round()
     async with pool.run_node():
         await pool.run_command("upgrade")
-        await pool.administrator.put_settings(replace(await pool.administrator.get_settings(), last_round=3))
-        await pool.administrator.get_round(after=2, wait_ms=20_000)
-        with pytest.raises(subprocess.CalledProcessError):
-            await run_old_site(pool.directory, pool.release)
-        assert f"release {pool.release}, {UPGRADE_REFUSAL}" in capfd.readouterr().err
-        await pool.run_command("abort")
+        async with pool.run_round_without_site(3):
+            with pytest.raises(subprocess.CalledProcessError):
+                await run_old_site(pool.directory, pool.release)
+            assert f"release {pool.release}, {UPGRADE_REFUSAL}" in capfd.readouterr().err
         assert not (await pool.fetch_report(3)).standings
         await pool.upgrade_site()
         await pool.upgrade_format()
@@ -209,12 +207,10 @@ async def test_site_waits_without_a_penalty_until_its_operator_confirms_the_root
     async with pool.run_node():
         fingerprint = json.loads(await pool.run_command("upgrade", "--json"))["root_fingerprint"]
         assert json.loads(await pool.run_command("keys", "--json"))["pool"] == shared_key.public_key
-        await pool.administrator.put_settings(replace(await pool.administrator.get_settings(), last_round=3))
-        await pool.administrator.get_round(after=2, wait_ms=20_000)
-        await pool.upgrade_site()
-        with pytest.raises(UnconfirmedRootError, match="coframe site confirm-root FINGERPRINT"):
-            await pool.site.wait_for_round()
-        await pool.run_command("abort")
+        async with pool.run_round_without_site(3):
+            await pool.upgrade_site()
+            with pytest.raises(UnconfirmedRootError, match="coframe site confirm-root FINGERPRINT"):
+                await pool.site.wait_for_round()
         assert not (await pool.fetch_report(3)).standings
         arguments = "site", "confirm-root", "--directory", pool.site_directory
         with pytest.raises(CoframeError, match="nothing was confirmed"):

@@ -1,6 +1,7 @@
 """A pool and a site that an earlier release stored, under this release."""
 
 import asyncio
+import dataclasses
 import json
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -13,7 +14,10 @@ from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
+from coframe.protocol.members import Member
 from coframe.protocol.rounds import Revision, RoundReport
+from coframe.protocol.signatures import SigningKey
 from coframe.site.client import SiteClient
 from coframe.site.evidence import load_evidence
 from tests.administration.live_pool import OPEN_GATES, invoke_command
@@ -82,6 +86,22 @@ class UpgradedPool:
         while (current := await self.site.wait_for_round()).record.round_number < round_number:
             pass
         return current
+
+    @asynccontextmanager
+    async def run_round_without_site(self, round_number: int) -> AsyncIterator[None]:
+        """Open and then abort a round. That needs one upgraded site, so another member is the witness."""
+        credentials = dataclasses.replace(
+            load_credentials(self.admin_directory), name="early", key=SigningKey.generate()
+        )
+        await self.administrator.put_members([Member("early", public_key=credentials.key.public_key)])
+        async with PoolClient(credentials) as client, Witness(client):
+            await self.administrator.put_settings(
+                replace(await self.administrator.get_settings(), last_round=round_number)
+            )
+            await self.administrator.get_round(after=round_number - 1, wait_ms=20_000)
+            yield
+            await self.run_command("abort")
+            await self.run_command("revoke", "early")
 
     async def publish_round(self, round_number: int) -> Revision:
         current = await self.open_round(round_number)

@@ -92,10 +92,12 @@ async def require_witness(call: Call, member: Member) -> None:
 async def _record_reply(call: Call, member: Member, report: WitnessReport, state: LogState) -> None:
     epoch, polled_at_ms = state.mode.epoch, get_unix_time_ms() if call.get_count("wait_ms", 0) else 0
     if state.is_serving:
+        if state.get_needs() not in (None, report.supplied):
+            return
         reply = WitnessReply(epoch.nonce, get_acknowledged_index(report, epoch), polled_at_ms)
     elif has_promised(report, epoch) and not _is_ahead(report, state):
         # Only the plan's needs are stored, since the site chooses the size of ``supplied``.
-        needs = state.mode.plan.needs if isinstance(state.mode, AwaitingWitnesses) else None
+        needs = state.get_needs()
         reply = WitnessReply(epoch.nonce, 0, polled_at_ms, call.public_key, needs if report.supplied == needs else None)
     else:
         return
@@ -106,10 +108,9 @@ async def _record_reply(call: Call, member: Member, report: WitnessReport, state
 def _has_update(report: WitnessReport, state: LogState) -> bool:
     if report.promise is None or report.promise.message.epoch != state.mode.epoch:
         return True
-    if state.is_serving:
-        return not _is_current(report, state)
-    needs = state.mode.plan.needs if isinstance(state.mode, AwaitingWitnesses) else None
-    return _is_log_requested(report, state) or needs not in (None, report.supplied)
+    if state.get_needs() not in (None, report.supplied):
+        return True
+    return not _is_current(report, state) if state.is_serving else _is_log_requested(report, state)
 
 
 def _is_log_requested(report: WitnessReport, state: LogState) -> bool:
@@ -139,10 +140,9 @@ async def _encode_update(context: ApiContext, report: WitnessReport, state: LogS
     async def encode_update() -> bytes:
         claim = signer.sign_message(EpochClaim(pool_id, mode.epoch))
         if not state.is_serving:
-            needs = mode.plan.needs if isinstance(mode, AwaitingWitnesses) else None
-            return encode_message(LogUpdate(claim, None, True, is_log_requested, needs))
+            return encode_message(LogUpdate(claim, None, True, is_log_requested, state.get_needs()))
         head = signer.sign_message(LogHead(pool_id, mode.epoch, tail.index, tail.entry_hash, state.final_index))
-        return encode_message(LogUpdate(claim, LogSegment(head, tuple(entries))))
+        return encode_message(LogUpdate(claim, LogSegment(head, tuple(entries)), needs=state.get_needs()))
 
     return await context.log_updates.get_result((state.sequence, len(entries), is_log_requested, signer), encode_update)
 

@@ -9,7 +9,9 @@ from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.log_routes import may_lack_log, require_witness
+from coframe.node.recovery.chain_plan import extend_unlogged_head
 from coframe.node.recovery.inputs import (
+    AWAITED_SITES_KEY,
     HEADER_PREFIX,
     WEIGHTS_PREFIX,
     adopt_segment,
@@ -86,8 +88,7 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
 
 
 async def _get_needs(call: Call) -> RecoveryNeeds:
-    mode = (await _wait_for_installation(call)).mode
-    return (mode.plan.needs if isinstance(mode, AwaitingWitnesses) else None) or RecoveryNeeds(None, ())
+    return (await _wait_for_installation(call)).get_needs() or RecoveryNeeds(None, ())
 
 
 async def upload_headers(call: Call, member: Member) -> None:
@@ -108,8 +109,14 @@ async def upload_headers(call: Call, member: Member) -> None:
                 if signed.message.number >= first_revision and key not in known_keys:
                     # A key that was revoked since may have signed it. The hash chain decides whether it is used.
                     records[key] = encode_message(context.runtime.keys.trust_root.verify_stored_message(signed))
+            head = (
+                await context.ledger.get_revision(first_revision - 1) if context.ledger.log.state.is_serving else None
+            )
+            is_behind = head is not None and extend_unlogged_head(head, (item.message for item in headers)) != head
+            if is_behind:  # The caller may be the only holder of the weights.
+                records[AWAITED_SITES_KEY] = encode_message([member.name])
             if records:
-                await store_inputs(context.ledger.log, records)
+                await store_inputs(context.ledger.log, records, head.number if head and is_behind else None)
 
     await wait_with_interim_replies(call.request, receive_headers())
 

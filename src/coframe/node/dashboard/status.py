@@ -21,7 +21,7 @@ from coframe.node.health.links import fetch_broken_links
 from coframe.node.health.node_health import fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.recovery.status import describe_recovery, read_recovery_status
-from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
+from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import RoundState
@@ -204,6 +204,8 @@ async def read_status(
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
     notices += filter(None, [describe_recovery(recovery)])
     progress_notices += map(_describe_discontinuity, log_state.tail.discontinuities)
+    if log_state.is_serving and log_state.awaits_first_sites:
+        progress_notices.append(f"No round opens yet: {FIRST_SITES_CAUSE}.")
     head = await context.ledger.find_final_head(state)
     if is_report_lost := report is None and state.result is not None:
         notices.append(

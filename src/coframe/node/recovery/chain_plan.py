@@ -21,6 +21,7 @@ from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
+FIRST_LOGGED_VERSION = 5
 MAX_REQUESTED_ANCESTOR_COUNT = 8  # If no site has the head's weights, a site that lags may have an ancestor's.
 
 
@@ -64,6 +65,11 @@ def extend_head(head: Revision, headers: Iterable[Revision]) -> Revision:
     while (child := children.get(hash_message(head))) is not None:
         head = child
     return head
+
+
+def extend_unlogged_head(head: Revision, headers: Iterable[Revision]) -> Revision:
+    """Only a release without a log can have published a revision that the adopted log does not name."""
+    return extend_head(head, (header for header in headers if header.version < FIRST_LOGGED_VERSION))
 
 
 def find_head_after(chain: Sequence[Revision], round_number: int) -> Revision:
@@ -152,6 +158,8 @@ class ChainPlanner:
         stored, headers = await self._ledger.get_state(), await read_supplied_headers(self._metadata)
         if logged_states:
             target, first_revision = logged_states[-1], None
+            if (head := extend_unlogged_head(target.head, headers)) != target.head:
+                target = replace(target, phase="ended", head=head)
         else:
             headers += await self._ledger.list_revisions(stored.head.number + 1, MAX_INTEGER // 2)
             target = replace(stored, head=extend_head(stored.head, headers))

@@ -6,7 +6,7 @@ from functools import reduce
 
 from msgspec.structs import replace
 
-from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState, LogTail, format_entry_key
+from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogTail, format_entry_key
 from coframe.node.recovery.mode import InputChanged, Restarted
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, advance_settings
@@ -20,6 +20,7 @@ from coframe.storage.metadata import MetadataStore
 
 HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
 WEIGHTS_PREFIX = RECOVERY_PREFIX + "weights/"  # By digest, the references of the supplied weights.
+AWAITED_SITES_KEY = RECOVERY_PREFIX + "sites"  # The names of those that may hold more than a log without witnesses.
 HELD_PREFIX = RECOVERY_PREFIX + "held/"
 BACKUP_RETENTION_KEY = RECOVERY_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
 MAX_BATCH_RECORD_COUNT = 1000
@@ -96,12 +97,18 @@ async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegme
         await log.swap_state(state, replace(state.apply_event(event), tail=tail, final_index=final_index), {})
 
 
-async def store_inputs(log: PoolLog, records: Mapping[str, bytes]) -> LogState | None:
-    """Add ``records`` to the recovery, and have it plan again. Return None if the pool is serving."""
-    while not (state := await log.refresh()).is_serving:
-        if (updated := await log.swap_state(state, state.apply_event(InputChanged()), records)) is not None:
-            return updated
-    return None
+async def store_inputs(log: PoolLog, records: Mapping[str, bytes], outdated_revision: int | None = None) -> None:
+    """Add ``records`` to the recovery, and have it plan again.
+
+    A serving pool ignores them, unless they continue ``outdated_revision`` and that is still its head.
+    """
+    while not (state := await log.refresh()).is_serving or (state.final_revision, state.pending) == (
+        outdated_revision,
+        None,
+    ):
+        event = Restarted(secrets.token_hex(32)) if state.is_serving else InputChanged()
+        if await log.swap_state(state, state.apply_event(event), records):
+            return
 
 
 async def hold_change(log: PoolLog, change: HeldChange) -> bool:

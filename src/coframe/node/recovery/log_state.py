@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from coframe.node.recovery.mode import ModeEvent, PoolMode, Serving, advance_mode
+from coframe.node.recovery.mode import AwaitingWitnesses, ModeEvent, PoolMode, Serving, advance_mode
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
-from coframe.protocol.pool_log import Discontinuity, Epoch, LogEntry
+from coframe.protocol.pool_log import Discontinuity, Epoch, LogEntry, RecoveryNeeds
 from coframe.protocol.rounds import ZERO_DIGEST
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
@@ -57,10 +57,26 @@ class LogState(Message, frozen=True):
     pending: PendingRevision | None = None
     witness_version: Count = 0  # Increases whenever the record ``WITNESSES_KEY`` may have changed.
     rewrite_count: Count = 0  # Of the recoveries that replaced records which a running worker may have cached.
+    unlogged_revision: Count | None = None  # The head that a release without a log had published.
 
     @property
     def is_serving(self) -> bool:
         return isinstance(self.mode, Serving)
+
+    @property
+    def awaits_first_sites(self) -> bool:
+        """Whether fewer than W sites have compared their heads with the one that an earlier release stored."""
+        return self.unlogged_revision is not None and self.mode.epoch.era == 0
+
+    def get_needs(self) -> RecoveryNeeds | None:
+        """No witness vouches for the disks of an earlier release.
+
+        So until the next revision, each site is asked for a later head.
+        """
+        if isinstance(self.mode, AwaitingWitnesses):
+            return self.mode.plan.needs
+        is_unconfirmed = self.is_serving and self.pending is None and self.unlogged_revision == self.final_revision
+        return RecoveryNeeds(self.final_revision + 1, ()) if is_unconfirmed else None
 
     def apply_event(self, event: ModeEvent) -> "LogState":
         return replace(self, mode=advance_mode(self.mode, event))

@@ -193,13 +193,14 @@ class PoolLog:
         pages = [await self._metadata.get_prefix(prefix) for prefix in self._logged_prefixes]
         return {key: value for page in pages for key, value in page.items()}
 
-    async def create_log(self, head_revision: int) -> None:
+    async def create_log(self, head_revision: int, has_rounds: bool) -> None:
         """Begin the log of a new pool, or of one that an earlier release stored, unless it has begun.
 
         No logged write precedes this one, so the records are stable. The revisions so far were published as final.
         """
         if await self._metadata.get(LOG_STATE_KEY) is None:
             state = LogState(0, Serving(Epoch(0, 0, secrets.token_hex(32))), LogTail(), 0, head_revision)
+            state = replace(state, unlogged_revision=head_revision if has_rounds else None)
             puts = {WITNESSES_KEY: encode_message(FIRST_WITNESSES)}
             state, entry_record = self.build_append(state, "snapshot", await self.read_logged_records() | puts)
             puts |= entry_record | {LOG_STATE_KEY: encode_message(state)}

@@ -13,9 +13,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.node.recovery.chain_plan import ChainChanges, ChainPlanner, has_blob
+from coframe.node.recovery.chain_plan import FIRST_LOGGED_VERSION, ChainChanges, ChainPlanner, find_head_after, has_blob
 from coframe.node.recovery.entry_content import EventKind, compute_round_block_size, decrypt_content
 from coframe.node.recovery.inputs import (
+    AWAITED_SITES_KEY,
     BACKUP_RETENTION_KEY,
     MAX_BATCH_RECORD_COUNT,
     apply_held_changes,
@@ -41,11 +42,12 @@ from coframe.node.state.ledger import Ledger, RoundState, advance_settings, form
 from coframe.node.state.records import Records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.witnesses import MissingPromises, WitnessChange, WitnessSet, find_missing_promises
 from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.metadata import MetadataStore
 
 LOST_ROUND_CONCURRENCY = 8
 LOST_ROUNDS_PER_TRANSACTION = 64
@@ -88,6 +90,15 @@ class _ReplayedLog:
     records: dict[str, bytes]  # Empty if the stored ones take their role: the pool has no log, or a damaged one.
     round_states: list[RoundState]
     final_revisions: set[int]  # Those that a final entry publishes.
+
+
+async def read_awaited_witnesses(metadata: MetadataStore, log: PoolLog, state: LogState) -> tuple[WitnessChange, ...]:
+    """Before the first appointment no site is a witness, so the pool awaits each one that may hold a later revision."""
+    changes = await log.read_witnesses(state)
+    if (state.tail.epoch is None or state.tail.epoch.era == 0) and (value := await metadata.get(AWAITED_SITES_KEY)):
+        names = decode_message(value, tuple[str, ...])
+        return (WitnessChange(0, WitnessSet(names, 1, len(names))),)
+    return changes
 
 
 def find_missing_replies(
@@ -197,7 +208,8 @@ class Recovery:
     async def count_replies(self, state: LogState, mode: AwaitingWitnesses) -> None:
         if self._members is None or self._members[0] != state.sequence:
             self._members = state.sequence, await self._ledger.list_members()
-        changes, replies = await self._log.read_witnesses(state), self._replies.select_replies(mode.epoch)
+        changes = await read_awaited_witnesses(self._runtime.metadata, self._log, state)
+        replies = self._replies.select_replies(mode.epoch)
         find_missing = partial(find_missing_replies, changes, state.final_index, self._members[1], replies)
         log_era = state.tail.epoch.era if state.tail.epoch else None
         updated = state.apply_event(RepliesCounted(log_era, find_missing() is None, find_missing(mode.plan) is None))
@@ -237,6 +249,8 @@ class Recovery:
         # A round opens only on a final head, and a release without a log published each revision as final.
         is_final = head.number <= final_revision or head.number in replayed.final_revisions
         is_final |= round_state.round_number > head.round_number or state.tail.epoch is None
+        is_final |= head.version < FIRST_LOGGED_VERSION
+        is_unlogged = state.unlogged_revision is not None and head.version < FIRST_LOGGED_VERSION
         is_rewrite = changes is not None and (
             changes.kept_round_count < stored.ended_round_number or round_state.position <= stored.position
         )
@@ -245,6 +259,7 @@ class Recovery:
             final_revision=head.number - (not is_final),
             pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms()),
             witness_version=updated.sequence + 1,
+            unlogged_revision=head.number if is_unlogged else None,
             rewrite_count=updated.rewrite_count + (is_rewrite and round_state != stored),
         )
         current = await self._log.read_logged_records() | puts
@@ -282,7 +297,9 @@ class Recovery:
             await writer.put_records(
                 {format_numbered_key(ledger.RESULT_PREFIX, item.round_number): encode_message(item) for item in results}
             )
-        has_record = changes.state.round_number == changes.lost_rounds[-1]
+        record, last_round = changes.state.record, changes.lost_rounds[-1]
+        parent_hash = hash_message(find_head_after(changes.chain, last_round - 1))
+        has_record = record is not None and (record.round_number, record.parent_hash) == (last_round, parent_hash)
         return replace(changes.state, record=changes.state.record if has_record else report.record, result=results[-1])
 
     async def _build_expiry_record(self, changes: ChainChanges) -> dict[str, bytes]:

@@ -3,14 +3,13 @@
 import secrets
 from collections.abc import Iterable
 
-from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
-from coframe.node.recovery.log_state import LOG_STATE_KEY, WITNESSES_KEY, LogState, LogTail
+from coframe.node.recovery.inputs import AWAITED_SITES_KEY, BACKUP_RETENTION_KEY, build_entry_records
+from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState, LogTail
 from coframe.node.recovery.mode import AdoptingLog
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.encoding import encode_message
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import Epoch, LogSegment, choose_next_epoch
-from coframe.protocol.witnesses import WitnessChange, WitnessSet
 from coframe.storage.metadata import MetadataStore
 
 # Releases before 0.5.0 kept an unfinished recovery under these.
@@ -20,15 +19,14 @@ EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
 
 
 def build_restore_records(log: LogSegment | None, head_revision: int, members: Iterable[Member]) -> dict[str, bytes]:
-    """A backup of a release before 0.5.0 has no ``log``. Any one site may then hold a later revision, so all answer."""
+    """A backup of a release before 0.5.0 has no ``log``. An invited site may have joined since."""
     if log is None:
-        epoch, tail, final_index = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0
-        names = tuple(sorted(member.name for member in members if member.is_active_site))
-        witnesses = WitnessSet(names, 1, len(names)) if names else WitnessSet()
-        records = {WITNESSES_KEY: encode_message((WitnessChange(0, witnesses),))}
+        epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
     else:
         head, (tail, records) = log.head.message, build_entry_records(log.entries)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
+    if names := sorted(member.name for member in members if member.role is Role.SITE and not member.is_revoked):
+        records[AWAITED_SITES_KEY] = encode_message(names)
     return records | {LOG_STATE_KEY: encode_message(LogState(0, AdoptingLog(epoch), tail, final_index, head_revision))}
 
 

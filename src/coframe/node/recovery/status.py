@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses
-from coframe.node.recovery.procedure import find_missing_replies
+from coframe.node.recovery.procedure import find_missing_replies, read_awaited_witnesses
 from coframe.node.recovery.replies import read_replies
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
@@ -52,7 +52,7 @@ async def read_recovery_status(
 async def _find_missing_promises(
     metadata: MetadataStore, ledger: Ledger, state: LogState, mode: AwaitingWitnesses
 ) -> MissingPromises | None:
-    changes, members = await ledger.log.read_witnesses(state), await ledger.list_members()
+    changes, members = await read_awaited_witnesses(metadata, ledger.log, state), await ledger.list_members()
     replies = await read_replies(metadata, mode.epoch)
     missing = find_missing_replies(changes, state.final_index, members, replies, mode.plan)
     if missing is None and (mode.plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era):

@@ -37,6 +37,7 @@ from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
+FIRST_SITES_CAUSE = "too few upgraded sites are running to confirm the revision that the earlier release stored"
 FULL_POOL_REMEDY = "Add disk space, or set storage.archive_url or storage.retention_round_count in each node.toml"
 
 logger = structlog.get_logger()
@@ -120,6 +121,8 @@ class Opener:
         config = await self._records.get_config(settings.config)
         if not (round_format := get_round_format(config.version)).is_trainable:
             return self._report_blocking_cause(round_format.describe_required_upgrade(), is_error=True)
+        if self._ledger.log.state.awaits_first_sites:
+            return self._report_blocking_cause(FIRST_SITES_CAUSE)
         if len(self._site_names) < (quorum := config.rounds.quorum):
             return self._report_blocking_cause(f"fewer sites than the quorum of {quorum} are enrolled")
         available = self._peers.get_available_nodes()

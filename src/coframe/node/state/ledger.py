@@ -238,7 +238,8 @@ class Ledger:
             f"{MEMBER_KEY_PREFIX}{administrator.public_key}": administrator.name.encode(),
         }
         await self._metadata.transact({STATE_KEY: None}, puts)
-        await self.log.create_log((await self.get_state()).head.number)
+        state = await self.get_state()
+        await self.log.create_log(state.head.number, has_rounds=state.record is not None)
 
     # Rounds.
 
