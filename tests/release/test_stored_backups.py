@@ -8,7 +8,6 @@ import pytest
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError
-from coframe.site.evidence import ForkError
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
 
@@ -59,16 +58,22 @@ async def test_snapshot_from_before_the_upgrade_continues_the_later_chain(pool):
         assert (await pool.publish_round(4)).parent_hash == hash_message(lost_head)
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="the first start without a pool log asks no site")
-async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_release_keeps_it(tmp_path):
+@pytest.mark.parametrize("is_site_late", [False, True])
+async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_release_keeps_it(tmp_path, is_site_late):
     async with open_archive("v4", tmp_path) as pool:
         snapshot_path = shutil.copytree(pool.directory / "pool/node-0", pool.directory / "snapshot")
         await pool.finish_old_round()
         replace_node_directory(pool, snapshot_path)
-        await pool.upgrade_site()
+        if not is_site_late:
+            await pool.upgrade_site()
         async with pool.run_node():
             await pool.upgrade_format()
-            assert (await pool.publish_round(3)).parent_hash == pool.revision_hashes[2]
+            if is_site_late:
+                await pool.run_command("resume")
+                assert "No round opens yet" in await pool.run_command("status")
+                await pool.upgrade_site()
+            head = await pool.publish_round(3)
+            assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
 
 
 async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_archive(pool):

@@ -270,7 +270,6 @@ async def test_backup_from_before_any_site_joined_waits_for_those_that_the_admin
             await pool.wait_for_recovery("a")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/witness-quorums.md, What remains")
 async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_path):
     """No command of the administrator has seen the site join and publish."""
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
