@@ -13,7 +13,7 @@ async def test_restart_of_a_node_during_a_pending_change_is_no_switch(monkeypatc
     node_set = SimpleNamespace(worker_generation=1, draining_nodes=(), serving_nodes=())
     settings = SimpleNamespace(address=None, node_index=0, log_level="info", get_api_url=str)
     directory = SimpleNamespace(path=tmp_path)
-    state = SimpleNamespace(settings=settings, node_set=node_set, directory=directory, changes=Notifier())
+    state = SimpleNamespace(settings=settings, node_set=node_set, directory=directory, changes=Notifier(), start_id="")
     environments = asyncio.Queue()
 
     async def record_environment(*_, env, **__):

@@ -28,7 +28,7 @@ async def test_cap_is_divided_among_the_workers_that_evaluate_the_round(credenti
     worker = SimpleNamespace(evaluate_submissions=evaluate_submissions, kill=lambda: None, close=lambda: None)
     with Recomputer(read_blob, 64, source) as recomputer:
         recomputer._workers = [worker] * 8
-        await recomputer.evaluate_submissions((context, None), ["first", "second"])
+        await recomputer.evaluate_submissions((context, None, None), ["first", "second"])
     assert [link.downlink.chunk_size for link in links] == [Link(None, 4).downlink.chunk_size] * 2
 
 
@@ -51,5 +51,5 @@ async def test_open_downloads_stay_below_the_request_limit_of_the_role(credentia
         if role == Role.SITE:
             recomputer.limit_downloads_for_site()
         recomputer.start_workers(200)
-        await recomputer.evaluate_submissions((context, None), range(200))
+        await recomputer.evaluate_submissions((context, None, None), range(200))
     assert 1 < sum(window_sizes) < CONCURRENT_REQUESTS[role]

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -29,7 +30,7 @@ async def test_worker_ignores_the_runner_of_an_earlier_run(monkeypatch):
     async def record_first_round(worker, _administrator):
         first_rounds.append(worker._first_round)
 
-    monkeypatch.setattr(site_worker, "load_credentials", lambda _: SimpleNamespace(key=None))
+    monkeypatch.setattr(site_worker, "ensure_pool_founded", AsyncMock(return_value=SimpleNamespace(key=None)))
     monkeypatch.setattr(site_worker, "derive_barrier_token", lambda *_: TOKEN)
     monkeypatch.setattr(site_worker.SiteWorker, "run_rounds", record_first_round)
     workload = SimpleNamespace(run=SimpleNamespace(participant_count=SITE_COUNT))
