@@ -352,12 +352,12 @@ async def test_older_log_that_arrives_later_displaces_nothing(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
-            await run_command(pool_path, "configure", "--set", "delta_access=open")
+            await run_command(pool_path, "configure", "--set", "rounds.deadline_s=200")
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
             await pool.wait_for_finality()
             pool.sites["b"].witness.stop()
-            await run_command(pool_path, "configure", "--set", "delta_access=restricted")
+            await run_command(pool_path, "configure", "--set", "rounds.deadline_s=100")
             await pool.wait_for_finality()
             LogFile(pool_path / "admin", Role.ADMINISTRATOR).path.unlink()
 
@@ -367,7 +367,7 @@ async def test_older_log_that_arrives_later_displaces_nothing(pool_path):
             pool.connect_witnesses("b")
             await pool.wait_for_recovery()
             record = await open_next_round(pool, 2)
-            assert not (await pool.administrator.download_message(record.config, PoolConfig)).has_open_deltas
+            assert (await pool.administrator.download_message(record.config, PoolConfig)).rounds.deadline_ms == 100_000
 
 
 async def test_tampered_uploads_are_refused(pool_path):
