@@ -68,6 +68,9 @@ The source gained 841 lines and lost 651.
   The price is that a faster upload is repeated whole if its node dies before it pauses or breaks: at most 5 s for 190 MB.
 - A site that reconnects within milliseconds asks for the offset before the node has stored the last bytes, and sends them twice. The client now waits 17 to 33 ms after a broken upload.
 - Deleting an ended round's uploads used to fail a trickling answer as a side effect. Independent files do not, which an existing test showed. The request now checks the round.
+- We took the client's read limit to be enough for downloads. Under load, a capped download of 1 MB over TLS still took 1.37 to 1.45 MB. The client uses the event loop's TLS, which reads 256 kB ahead of
+  a paused aiohttp and so meets the disconnect early. `tests/client/test_broken_downloads.py` lost bytes in 5 of its 12 cases with TLS, up to 419 kB of 1.5 MB, and with uvloop also without a cap.
+  Now the TLS buffer has the limit of 1 byte too, and a capped download pauses the transport while it waits. No case loses a byte. Our own TLS transport would have needed private methods of aiohttp's connector.
 
 ## Not built
 

@@ -12,7 +12,13 @@ import aiohttp
 from yarl import URL
 
 from coframe.client.credentials import Credentials
-from coframe.client.http_session import NETWORK_ERRORS, create_session, get_ssl_context, transport_observer
+from coframe.client.http_session import (
+    NETWORK_ERRORS,
+    create_session,
+    get_ssl_context,
+    pause_reading,
+    transport_observer,
+)
 from coframe.client.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.replies import decode_reply
@@ -270,7 +276,10 @@ class Attempt:
         while not response.content.at_eof():
             chunk, _ = await response.content.readchunk()
             exchange.received_bytes += len(chunk)
-            await self._wait_locally(self._link.downlink.wait_for_bytes(len(chunk)))
+            # After the reply's last byte, another request may be using the transport.
+            should_pause = self._link.downlink.is_limited and not response.content.is_eof()
+            with pause_reading(self._transport if should_pause else None):
+                await self._wait_locally(self._link.downlink.wait_for_bytes(len(chunk)))
             if is_blob and chunk:
                 self._link.record_download_progress()
             receive_chunk(chunk)

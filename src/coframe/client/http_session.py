@@ -5,8 +5,8 @@ import math
 import socket
 import ssl
 import struct
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any
@@ -21,7 +21,7 @@ from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.congestion import replace_bbr
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
-# aiohttp discards its buffer at a disconnect. With this limit it reads the socket only while the buffer is empty.
+# aiohttp and TLS discard their buffers at a disconnect. With this limit each reads only while its buffer is empty.
 READ_BUFFER_BYTES = 1
 TCP_KEEPALIVE_INTERVAL_S = 5
 TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
@@ -33,9 +33,24 @@ transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar
 
 class _ObservedResponse(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        if (observe_transport := transport_observer.get(None)) is not None and connection.transport is not None:
-            observe_transport(connection.transport)
+        if (transport := connection.transport) is not None:
+            if hasattr(transport, "set_read_buffer_limits"):  # A TLS transport, which has a buffer of its own.
+                transport.set_read_buffer_limits(READ_BUFFER_BYTES, 0)
+            if (observe_transport := transport_observer.get(None)) is not None:
+                observe_transport(transport)
         return await super().start(connection)
+
+
+@contextmanager
+def pause_reading(transport: asyncio.Transport | None) -> Iterator[None]:
+    """Keep bytes out of aiohttp's buffer while nothing awaits them, because a disconnect would discard them there."""
+    if transport is not None and not transport.is_closing():
+        transport.pause_reading()
+    try:
+        yield
+    finally:
+        if transport is not None and not transport.is_closing():
+            transport.resume_reading()
 
 
 def measure_receive_idle_time(connection: socket.socket | None) -> float:

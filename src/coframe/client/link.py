@@ -21,6 +21,7 @@ class RateLimiter:
 
     def __init__(self, mbit_s: float | None) -> None:
         self._bytes_per_s = None if mbit_s is None else mbit_s * 1e6 / 8
+        self.is_limited = mbit_s is not None
         self._available_at = 0.0
         self.chunk_size = MAX_CHUNK_BYTES
         if self._bytes_per_s is not None:
