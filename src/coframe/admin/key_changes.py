@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, open_root_key
+from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import encode_message
@@ -109,7 +109,7 @@ class RootSession:
 @asynccontextmanager
 async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIterator[RootSession]:
     """First sends the newest chain that the pool lacks: that of an interrupted command, or one lost in a rollback."""
-    with open_root_key(root_key_path) as file:
+    async with wait_for_root_key(root_key_path) as file:
         if (stored := file.record.chain) is not None and stored.pool_id != (pool_id := client.trust_root.pool_id):
             raise CoframeError(f"{root_key_path} is the root key of pool {stored.pool_id}, expected pool {pool_id}")
         if stored is not None and stored.origin is None and client.trust_root.fingerprint is None:
@@ -164,7 +164,7 @@ async def create_first_root(client: PoolClient, root_key_path: Path) -> KeyStatu
         if (status := await fetch_key_status(client)).chain is not None:
             return status
         create_root_key(root_key_path)
-    with open_root_key(root_key_path) as file:
+    async with wait_for_root_key(root_key_path) as file:
         if (chain := file.record.chain) is None and (status := await fetch_key_status(client)).chain is None:
             root = build_first_root(keys := file.get_first_keys())
             root = merge_signatures([root, await _sign_first_root(client, root.message)])

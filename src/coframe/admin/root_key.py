@@ -1,12 +1,14 @@
 """The file with the pool's root key, which only the commands that change the pool's keys read."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+import time
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.protocol.encoding import Digest, Message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root
@@ -16,7 +18,12 @@ from coframe.storage.files import lock_file
 from coframe.storage.record_file import read_record, write_record
 
 ROOT_KEY_FILE_NAME = "root-key.json"
-LOCK_TIMEOUT_S = 0.0
+LOCK_TIMEOUT_S = 60.0
+LOCK_RETRY_POLICY = RetryPolicy(0.05)
+
+
+class RootKeyBusyError(CoframeError):
+    """Another command holds the lock of the root key's file."""
 
 
 class RootKeyRecord(Message, frozen=True):
@@ -87,10 +94,26 @@ def open_root_key(path: Path) -> Iterator[RootKeyFile]:
         raise CoframeError(f"this command needs the pool's root key, but {path} is missing; give it with --root-key")
     with ExitStack() as stack:
         try:
-            stack.enter_context(lock_file(path.resolve().with_name(f".coframe-{path.name}.lock"), LOCK_TIMEOUT_S))
+            stack.enter_context(lock_file(path.resolve().with_name(f".coframe-{path.name}.lock"), timeout_s=0))
         except TimeoutError as error:
-            raise CoframeError(f"another command is using {path}; repeat this one when it has ended") from error
+            raise RootKeyBusyError(f"another command is using {path}; repeat this one when it has ended") from error
         yield RootKeyFile(path)
+
+
+@asynccontextmanager
+async def wait_for_root_key(path: Path) -> AsyncIterator[RootKeyFile]:
+    """Like ``open_root_key``, but wait up to ``LOCK_TIMEOUT_S`` for the lock: `cluster up` takes it by itself too."""
+    deadline = time.monotonic() + LOCK_TIMEOUT_S
+
+    async def open_file() -> RootKeyFile:
+        return stack.enter_context(open_root_key(path))
+
+    def check_deadline(error: RootKeyBusyError, _: int) -> None:
+        if time.monotonic() >= deadline:
+            raise error
+
+    with ExitStack() as stack:
+        yield await retry_operation(open_file, LOCK_RETRY_POLICY, RootKeyBusyError, check_deadline)
 
 
 def found_trust_chain(
