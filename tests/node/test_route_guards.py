@@ -131,6 +131,9 @@ async def prepare_restore(pool, directory):
     await writes[RECOVERY_REVISIONS_PATH].client.request(
         "POST", RECOVERY_REVISIONS_PATH, object, [key.sign_message(first)]
     )
+    async with asyncio.timeout(60):  # After each new input, sites get 503 until the node has installed the log again.
+        while await read_member_status(pool, writes[RECOVERY_REVISIONS_PATH].client) == 503:
+            await asyncio.sleep(0.05)
     writes[RECOVERY_REVISIONS_PATH].body = encode_message([key.sign_message(second)])
     writes[WEIGHTS_PATH].target = WEIGHTS_PATH.format(digest=weights.digest)
     writes[LOG_SYNC_PATH].body = encode_message(WitnessReport(None, None))

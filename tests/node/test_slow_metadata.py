@@ -43,6 +43,7 @@ async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path, idle_timeo
         credentials = Credentials(identity, "site", site.credentials.key)
         async with PoolClient(credentials, ClientOptions(observer=exchanges.append)) as client:
             client.connection.idle_timeout_s = idle_timeout_s
+            await client.update_trust_root()  # The receipt would otherwise make the client fetch the trust chain.
 
             async def wait_for_readiness():
                 await asyncio.sleep(OPERATION_TIMEOUT_S)  # By then only the pings keep the node ready.
