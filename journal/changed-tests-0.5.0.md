@@ -6,6 +6,8 @@ Of 2,098 test functions, about 150 no longer exist under their name. The authors
 
 ## Bugs that the old assertions showed
 
+All seven are fixed, and each test failed before its fix.
+
 | Old test | What had changed | What the restored test showed | Test now |
 |---|---|---|---|
 | `test_start_check.py`: sites are awaited on disks that recorded no releases; `test_rollback_proof.py` | Deleted. The pool log covers only pools that have one. | **A fork.** An upgrade on a stale 0.4.0 disk opened round 3 on revision 1, while the site held revision 2. | `test_stored_backups.py::test_upgrade_on_a_snapshot_that_lacks...` |
@@ -56,6 +58,7 @@ Of 2,098 test functions, about 150 no longer exist under their name. The authors
 | Mixed releases, and the live rounds and expected failures of versions 2 and 3 | `test_upgrade.py`, `test_cluster_version.py` | The fault cannot occur |
 | `deterministic/mutations.py`: nine other seeds | The same tests | Each is where the search for a planted defect starts. The 1,000 clean schedules keep their seeds and faults. |
 | Crafted inputs are refused (expected failure) | Asserts that they pass; `audit/test_harm.py` | An inherent limit, and no fix |
+| Revisions show no floor plan (expected failure) | The same body, which passes | It tries one method. `test_weights_do_not_show_the_floor_plans` fails, so the leak is open. |
 | The case script of the paused API worker | A copy | It differs only in tolerating that the resumed process is gone |
 
 ## Still weaker
