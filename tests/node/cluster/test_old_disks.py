@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
-from coframe.client.credentials import Credentials
+from coframe.admin.root_key import get_root_key_path
+from coframe.client.credentials import Credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import SETTINGS_KEY
@@ -235,8 +236,12 @@ async def test_disks_from_before_a_restore_adopt_its_members(pool_path, is_admin
                 await pool.sites["a"].witness.synchronize_log()
                 expected = await client.list_members()
 
+            epoch = (witness := pool.sites["a"].witness).get_epoch()
             async with LocalCluster(pool_path):
-                epoch = (witness := pool.sites["a"].witness).get_epoch()
+                # The restore has revoked the old disks' node keys, and those disks do not know the successor.
+                save_credentials(pool_path.parent / "current/admin", client.credentials)
+                root_key_path = get_root_key_path(cluster.directory / "admin")
+                await run_command(pool_path.parent / "current", "reconcile", "--root-key", root_key_path)
                 assert await witness.changes.wait_until(lambda: witness.get_epoch() != epoch, TIMEOUT_S)
                 assert list_access_rights(await client.list_members()) == list_access_rights(expected)
                 assert (await client.get_round()).record.message.round_number == 1

@@ -2,11 +2,12 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import click
 
-from coframe.admin.key_changes import open_root_session
+from coframe.admin.key_changes import fetch_key_status, open_root_session
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_status
 from coframe.admin.root_key import get_root_key_path
@@ -15,7 +16,7 @@ from coframe.cli.output import print_json
 from coframe.client.transport import PoolClient
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.recovery.status import describe_recovery
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.signatures import Signer
 from coframe.protocol.trust import TRUST_PATH
@@ -40,8 +41,9 @@ def reconcile_pool(
         deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
         if client.trust_root.chain is not None and await client.fetch_trust_chain() is None:
             await client.request("PUT", TRUST_PATH, object, client.trust_root.chain)  # The disks precede the upgrade.
-        if (await fetch_recovery_status(client)).state != "serving":
+        if (await _wait_for_authentication(client, root_key_path, deadline)).state != "serving":
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
+            await _send_newest_chain(client, root_key_path)
         while (status := await fetch_recovery_status(client)).state != "serving":
             await update_node_certificates(client, root_key_path)  # Restored nodes cannot read the log before that.
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
@@ -79,6 +81,27 @@ def reconcile_pool(
         _print_summary(status, revoked_names)
     if is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
+
+
+async def _send_newest_chain(client: PoolClient, root_key_path: Path) -> None:
+    """Nodes from old disks can neither verify a later log nor tell that their keys are revoked without that chain."""
+    if (await fetch_key_status(client)).chain is not None:
+        with suppress(CoframeError):  # Most recoveries need no root key. One that does reports the error later.
+            async with open_root_session(client, root_key_path):
+                pass
+
+
+async def _wait_for_authentication(client: PoolClient, root_key_path: Path, deadline: float) -> RecoveryStatus:
+    """Nodes from old disks learn a later administrator's key from the log, which only certified nodes can read."""
+    while True:
+        try:
+            return await fetch_recovery_status(client)
+        except RefusalError as error:
+            if error.reason is not Reason.UNAUTHENTICATED or time.monotonic() >= deadline:
+                raise
+        await _send_newest_chain(client, root_key_path)  # A serving pool refuses the key again.
+        await update_node_certificates(client, root_key_path)
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _load_root_signer(client: PoolClient, credentials: Path, root_key_path: Path) -> Signer:

@@ -23,12 +23,13 @@ async def get_chain(context: ApiContext, _: web.Request) -> web.Response:
     return build_reply(context.runtime.keys.trust_root.chain)
 
 
-async def put_chain(call: Call, member: Member) -> None:
+async def put_chain(call: Call, member: Member | None) -> None:
     """The root's signatures authorize the change. Any member may bring a chain to a pool that has lost it."""
     chain, runtime = await call.read_message(TrustChain, MAX_CHAIN_SIZE), call.context.runtime
     was_certified = runtime.keys.is_certified
+    is_administrator = member is not None and member.role is Role.ADMINISTRATOR
     try:
-        await runtime.key_store.adopt_chain(chain, is_confirmed=member.role is Role.ADMINISTRATOR)
+        await runtime.key_store.adopt_chain(chain, is_confirmed=is_administrator)
     except UnconfirmedRootError as error:
         message = "only an administrator can give the pool its first chain, with `coframe pool upgrade` or `reconcile`"
         raise RefusalError(Reason.CONFLICT, message) from error
@@ -51,7 +52,7 @@ async def _log_change(context: ApiContext, chain: TrustChain) -> None:
         await context.ledger.log.transact(expected, puts, event="keys_changed", is_allowed_in_recovery=True)
 
 
-async def get_key_status(call: Call, _: Member) -> KeyStatus:
+async def get_key_status(call: Call, _: Member | None) -> KeyStatus:
     runtime = call.context.runtime
     await runtime.key_store.refresh_keys()
     node_set = await fetch_node_set(runtime.metadata)
@@ -71,9 +72,27 @@ async def sign_first_root(call: Call, _: Member) -> Signed[RootStatement]:
     return await call.context.runtime.key_store.sign_first_root(await call.read_message(RootStatement))
 
 
+def _require_recovery(call: Call) -> None:
+    """Old disks may know the current administrator only from a log that they need a certified key to read."""
+    if call.context.ledger.log.state.is_serving:
+        raise RefusalError(Reason.UNAUTHENTICATED, f"key {call.public_key} is not enrolled, or was revoked or replaced")
+
+
+async def put_chain_in_recovery(call: Call) -> None:
+    _require_recovery(call)
+    async with call.context.recovery_uploads.admit_upload(call.public_key, call.request.content_length or 0, False):
+        await put_chain(call, None)
+
+
+async def get_key_status_in_recovery(call: Call) -> KeyStatus:
+    """The status has only public keys."""
+    _require_recovery(call)
+    return await get_key_status(call, None)
+
+
 ROUTES = [
-    Route("PUT", TRUST_PATH, ANY_ROLE, put_chain),
-    Route("GET", KEYS_PATH, STATUS_READER_ROLES, get_key_status),
+    Route("PUT", TRUST_PATH, ANY_ROLE, put_chain, unenrolled_handler=put_chain_in_recovery),
+    Route("GET", KEYS_PATH, STATUS_READER_ROLES, get_key_status, unenrolled_handler=get_key_status_in_recovery),
     Route("POST", KEY_REQUESTS_PATH, ADMINISTRATOR_ROLE, request_keys),
     Route("POST", FIRST_ROOT_PATH, ADMINISTRATOR_ROLE, sign_first_root),
 ]
