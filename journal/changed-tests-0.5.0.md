@@ -67,6 +67,7 @@ All seven are fixed, and each test failed before its fix.
 - `test_true_steps_are_read_between_bursts[True]` allows an action error of 1 frame instead of 0.5. It was an expected failure, and the file does not show the least wait.
 - `test_pending_revert.py`: a cancelled revert restores the gates' history without the steady shares.
 - The restart beside an absent node has no limit of 15 s. `test_disks_from_before_a_restore...` runs one node instead of three.
+- On a disk from before the upgrade, the administrator's older log can resume the pool, and `pool reconcile` then returns, before a site's log replaces it. The test waits for that head.
 - No test gives a site a forged proof of a version 2 round.
 - The test of a node that is killed at nine tenths of an upload is new, and waits for the mirror before the kill. It bounds the loss only for a mirror that keeps up.
 

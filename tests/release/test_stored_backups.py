@@ -8,6 +8,7 @@ import pytest
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError
+from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
 
@@ -55,6 +56,11 @@ async def test_snapshot_from_before_the_upgrade_continues_the_later_chain(pool):
     replace_node_directory(pool, snapshot_path)
     async with pool.run_node():
         await pool.run_command("reconcile")
+
+        async def has_lost_head():
+            return (await pool.administrator.get_head()).message == lost_head
+
+        await wait_until(has_lost_head)  # The administrator's older log can resume the pool before the site's arrives.
         assert (await pool.publish_round(4)).parent_hash == hash_message(lost_head)
 
 
