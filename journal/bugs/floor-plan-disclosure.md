@@ -6,7 +6,7 @@
 - **Cause:** what a site's frames have in common is what its delta learns, and an update is a linear function of the deltas.
 - **Fixes that failed:** the weighting rules of [blind-separation.md](../blind-separation.md), and [noise on the update](../combining-attempts.md#noise-on-the-update).
 - **The variation of the shares is removed** in format version 5, by [steady shares](../steady-shares.md). The round's record names the earlier deltas by hash.
-- **Tests:** `tests/known_issues/test_privacy.py`; the one for a delta is expected to fail. In version 4, with a tiny model, the AUC for a site's own shelves exceeds that for other sites' by 0.53 from its
+- **Tests:** `tests/known_issues/test_privacy.py`; those for a delta and for the weights are expected to fail. In version 4, with a tiny model, the AUC for a site's own shelves exceeds that for other sites' by 0.53 from its
   delta, and by 0.35 from the revisions around one absence (0.35 to 0.36 over three round seeds).
 
 Of model 33, a sample that mostly repeats one frame is a case of the disclosure by a delta. The other channels are no bug, by reading: counts, medians, closing times,
