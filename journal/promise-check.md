@@ -13,6 +13,7 @@ python -m benchmarks.promise_check momentum run                           # Arch
 python -m benchmarks.promise_check rosters run                            # Quorum, checkpoints, suspensions in a restore
 python -m benchmarks.promise_check mistakes run                           # One wrong value in each command
 python -m benchmarks.promise_check members run LOGS                       # Access, keys, restore and aborts
+python -m benchmarks.promise_check rollbacks run LOGS snapshot rotate-node-key round rollback runbook check replay
 python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
 ```
 
@@ -58,6 +59,8 @@ and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`. It 
 | No reply to a site names another site or its key; no site reads a report, a roster or withheld episodes | Guarantee 6, access.md | `check_anonymity`, `check_site_replies`, `check_readers` |
 | A restored pool refuses its auditors until they are reinstated | operations.md | `reinstate_auditor` |
 | A wrong value in a command changes no key or setting | operations.md | `mistakes` |
+| After a rollback or a restore of all nodes, the runbook resumes the same chain; no head moves backward, a replaced key stays refused, and no site is penalized | Guarantee 2, recovery.md | `rollbacks`: its step `check`. Receipts of rounds that read `round_lost` are exempt. |
+| A restart of all nodes resumes within 30 s, and keeps every receipt | recovery.md | `rollbacks`: its step `restart`; `power-failures.toml` |
 | An upload at 3 Mbit/s that ends at the default deadline is included although the leader dies | timing.md | `default-schedule.toml` |
 
 The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
@@ -68,6 +71,43 @@ transformed one. These promises have tests, but no check on a record:
 - That no frame can be decoded from a delta, and the audit's detection rates.
 - An archive in S3, certificate rotation and `--trust-disk`.
 - The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
+
+## Release 0.5.0
+
+A reviewer who wrote none of the recovery ran these once, on 4 cores that a test suite shared, and then wrote the fixes below.
+No run forked the chain, lost a receipt outside a round that reads `round_lost`, or penalized an honest site.
+
+| Run | Nodes | Commit | Result |
+|---|---|---|---|
+| `make demo`; the README's pool on real logs, with replay | 1; 3 | `cd830ca9` | Passed in 65 s and 47 s |
+| Rollback to before `rotate-node-key` | 1 and 3 | `cd830ca9` | **Stuck** (31) |
+| Rollback to before `rotate-api-authority` | 1 | `cd830ca9` | **Unreachable** (32) |
+| Rollbacks to before a rotation of the root, the data key, a site's and the administrator's key, and a revocation | 1 | `552935b8` | Resumed, but **the head moved backward** (33) |
+| Two restores after rotations of four keys; a growth, and then the first node's rollback | 1 to 3 | `552935b8` | The same |
+| Rollbacks to before `rotate-node-key`, also with the sites stopped meanwhile | 3 | `552935b8` with the fix of 31 | The same |
+| A discontinuity whose sites return; a site's rollback; a site without its log during a rollback; rollback to before `rotate-api-authority` | 1 | `c9947fab` with the fixes of 31 to 33 | Passed |
+| Rollback to before a removal | 3 to 1 | The same | Passed, with 3 nodes again. The check then took the pool for a single node, and ended. |
+| Restores from before a growth and a removal; a majority's rollback | 1 to 5 | The same | Passed |
+| `campaign restarts`, 8 rounds and 6 faults | 3 | `0c7f3ffa` | Passed |
+| `power-failures.toml` | 3 | `6e93f88b` | Passed: 54 of 54 honest deltas accepted |
+| Rollback to before `rotate-node-key` and `pool rotate-key` | 1 | `6e93f88b` | **Stuck** (34) |
+| The same, after two restarts | 5 | `e7f56c7c` | Passed |
+| `members`; `campaign resizing`, 7 rounds and 4 faults | 3 | `e7f56c7c` | Passed |
+| A discontinuity on disks from before two rotations; a site's rollback to before three, and a restart | 1 | `e7f56c7c` | Passed |
+
+With three sites online, a restart of all nodes resumed after 2.5 s with one node, 3.9 to 6.0 s with three (3 runs), and 8.6 and 9.2 s with five, counted from the processes' start.
+
+Not run: `rosters`, `momentum`, `mistakes`, `upgrade`, `mutate`, the campaigns `margins`, `links` and `pairs`, and the `full` preset.
+SIGKILL keeps the page cache, so no run lost a write that lacked an fsync.
+
+| | Fault | Effect | Fix |
+|---|---|---|---|
+| 31 | All nodes start from snapshots from before `rotate-node-key` | Each deleted its revoked key, and offered no other because the request was rolled back too. The status advised `--abandon-sites`. The existing test ran `rotate-node-key`, which the runbook does not name. | A node offers a key if the chain certifies one that it lacks |
+| 32 | The same, from before `rotate-api-authority` | No member accepts the old certificate, as intended, and the runbook had no step for it. After an earlier rotation, the snapshot's chain also overwrote a renewed key pair. | The runbook renews the certificates, and a node keeps the pair of a later authority |
+| 33 | Any rollback or restore | Until the pool resumed, `GET /v1/head` returned the old disks' head: revisions 7, 2, 7. Sites ignored it, but `model export` has no state. | It is `unavailable` during a recovery |
+| 34 | As 31, and the administrator's key has changed | The nodes learn that key from the log, and read the log only once that administrator has certified them | A recovering pool takes the root's chain from any key, and shows it the offered public keys. `reconcile` sends the chain first. |
+
+`/v1/revisions` and `/v1/results` still list what the old disks have during a recovery. That is a prefix of the chain, unless a later discontinuity has abandoned it.
 
 ## Release 0.4.0
 
