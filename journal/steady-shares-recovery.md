@@ -94,6 +94,8 @@ The weights learn this from any rule that averages the deltas, so the change mus
 | **Centered:** a site replaces its mean frame by the public mean | **1** | 0.8% | 1 | 97% / 90% |
 | Swapped: by a random public background for each episode | 1 | 0.5% | 1 | 89% / 89% |
 
+After 64 rounds, centering shows 0 of 60 to either search. It then keeps 98% / 94%, on the two seeds whose default run was completed.
+
 Centering is the candidate. It is a subtraction from the features, and all its rounds were published by the unchanged gates. It is not in the product, for these reasons:
 
 - No method was adapted to it, which is how steady shares came to look safe. Shelves still block the robot, and with a prototype of centering, without steady shares, the earlier methods recovered 7 of 20.
