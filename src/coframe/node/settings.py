@@ -15,6 +15,8 @@ from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 from coframe.storage.record_file import create_plain_decoder, read_record, write_record
 
+ROLE_CHANGE_VARIABLE = "COFRAME_WORKER_ROLE_CHANGED_AT"
+"""For a worker: ``time.monotonic()`` when a change of the nodes last restarted its supervisor's workers, or -inf."""
 SETTINGS_FILE_NAME = "node.toml"
 NODE_SET_FILE_NAME = "nodes.json"
 NODE_SET_HASHES_FILE_NAME = "nodes.hashes"

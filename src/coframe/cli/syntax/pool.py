@@ -357,7 +357,7 @@ _ROUND_COMMANDS = (
     LazyCommand(
         "upgrade",
         "pool.upgrade:upgrade_pool",
-        "Continue the pool under the newest format version. First restart all nodes with this release.",
+        "Continue the pool under the newest format version. First stop all nodes, and start them with this release.",
         _CREDENTIALS_OPTION,
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
         Option(["--force", "is_forced"], is_flag=True, help="Upgrade although a node is stopped."),

@@ -8,8 +8,8 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.control import ControlClient
 from coframe.node.runtime import NodeRuntime
+from coframe.node.settings import ROLE_CHANGE_VARIABLE
 from coframe.node.state.node_set import fetch_node_set
-from coframe.node.workers.worker import ROLE_CHANGE_VARIABLE
 from coframe.protocol.encoding import Message
 from coframe.protocol.errors import CoframeError
 

@@ -45,7 +45,7 @@ SUM_STRIPE_PATH = "/sum-stripe"
 UPDATE_STRIPE_PATH = "/update-stripe"
 REVISION_PATH = "/revision"
 CHECKSUM_HEADER = "Coframe-Checksum"
-DIGEST_HEADER = "Coframe-Stripe-Digest"  # Releases before 0.4.0 send none.
+DIGEST_HEADER = "Coframe-Stripe-Digest"
 PRECEDING_DIGEST_HEADER = "Coframe-Preceding-Stripe-Digest"  # Likewise.
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 

@@ -19,6 +19,7 @@ from coframe.node.state.archives import (
     encode_archive_url,
     list_archives,
 )
+from coframe.node.state.cluster_version import wait_for_cluster_version
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.retention import (
@@ -170,6 +171,7 @@ class LedgerCatalog:
 
 async def run_maintenance_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime:
+        await wait_for_cluster_version(runtime.metadata)
         owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
         log = Ledger(runtime.metadata, runtime.keys).log
         markers = ArchiveMarkers(runtime.metadata, log, runtime.blobs, runtime.identity.pool_id)

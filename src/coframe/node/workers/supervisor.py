@@ -21,7 +21,7 @@ from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.pool_founding import serve_founding
-from coframe.node.settings import NodeSettings, is_listed, load_settings
+from coframe.node.settings import ROLE_CHANGE_VARIABLE, NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files
 from coframe.node.startup import prepare_node_directory
 from coframe.node.state.node_set import START_ID_VARIABLE
@@ -33,7 +33,6 @@ from coframe.node.workers.liveness import (
 )
 from coframe.node.workers.worker import (
     LOG_LEVEL_VARIABLE,
-    ROLE_CHANGE_VARIABLE,
     WORKER_NODE_VARIABLE,
     Main,
     configure_process,

@@ -26,8 +26,6 @@ from coframe.protocol.errors import CoframeError
 LOG_LEVEL_VARIABLE = "COFRAME_LOG_LEVEL"
 WORKER_NODE_VARIABLE = "COFRAME_WORKER_NODE"
 """The supervisor sets both variables for its workers."""
-ROLE_CHANGE_VARIABLE = "COFRAME_WORKER_ROLE_CHANGED_AT"
-"""``time.monotonic()`` when a change of the nodes last restarted this supervisor's workers, or -inf."""
 STDERR_DESCRIPTOR = 2
 MONITOR_INTERVAL_S = 1.0
 DESCRIPTOR_WARNING_FRACTION = 0.9
