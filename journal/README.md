@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. The figures here are
-those of the day; [docs/](../docs) has the current ones.
+those of the day; [docs/](../docs) has the newest ones, each with its release.
 
 The tag `baseline` is `f22e4566c309694657f0e90ff6faf9f5b7b710bf`: the first commit on which the whole test suite was seen
 to pass. It already has native kernels, erasure coding, the striped reduction and the quantized update, so those changes'
@@ -11,6 +11,12 @@ current workloads.
 | Subject | Entries |
 |---|---|
 | Bugs | [Every bug of 0.3.0, with its outcome and its entry](bugs/README.md), [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
+| Recovery | [One log and one procedure](pool-log.md), [its quorums](witness-quorums.md), [rollbacks in the simulator](recovery-simulation.md), [founding a pool](pool-founding.md), [a restart beside an absent node](restart-beside-absent-node.md), [four local faults](silent-workers-and-damaged-records.md) |
+| Keys | [A root key and node keys](trust-chain.md) |
+| Transfers | [Resuming on any node](resumable-transfers.md), [libraries or our own transports](library-transports.md), [`NO_PROXY`](no-proxy.md) |
+| A site's inputs | [Readers that do not guess](log-assumptions.md), [the manifest](site-manifest.md), [the evaluation's sample](evaluation-sample.md) |
+| Format version 5 | [The outer rate](outer-rate.md), [stale episodes](stale-episodes.md), [the reputation](reputation.md), [steady shares](steady-shares.md), [the leak that they leave](steady-shares-recovery.md), [verifiable challenges](verifiable-challenges.md), [wide models and harm](audit-width-and-harm.md) |
+| Structure | [One live format](one-live-format.md), [record files](record-files.md), [retries and maintenance](retries-and-maintenance-plan.md), [the tests that changed](changed-tests-0.5.0.md), [the figures of 0.3.0](figures-0.3.0.md) |
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
 | Model | [Integer kernels](model-kernels.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md), [frame recovery](frame-recovery.md) |
 | Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [a pretrained encoder](pretrained-encoder.md) |

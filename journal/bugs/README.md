@@ -1,7 +1,7 @@
 # The bugs of 0.3.0
 
 Every bug that was found in 0.3.0 or in its fixes, with its outcome. Each linked entry says who found it, how it showed, the cause, the fix, the test and the cost.
-The README's [known issues](../../README.md#known-issues) describe what is open. An ID names a tester's report and a number in it; the first pass tested 0.3.0, and the later passes the fixes.
+The [known issues](../../docs/known-issues.md) describe what is open. The tests are named as in 0.4.0; [their successors](../changed-tests-0.5.0.md) are listed apart. An ID names a tester's report and a number in it; the first pass tested 0.3.0, and the later passes the fixes.
 
 ## What the fixes cost
 
@@ -27,7 +27,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 
 | ID | Outcome | Entries | Tests, in `tests/` |
 |---|---|---|---|
-| 60 fps video, first row trimmed | open | [subsampled-shared-video-refused](subsampled-shared-video-refused.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
+| 60 fps video, first row trimmed | [fixed in 0.5.0](../log-assumptions.md) | [subsampled-shared-video-refused](subsampled-shared-video-refused.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | a fix broke `coframe demo` | fixed | [simulated-attackers-decline](simulated-attackers-decline.md) | `system/test_rounds.py`, `administration/test_demo.py` |
 | a lead of the core report | fixed | [evicted-handshake](evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
@@ -35,7 +35,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | backup review 2 | fixed | [backup-with-missing-blobs-and-node-down](backup-with-missing-blobs-and-node-down.md) | `administration/test_backup_with_node_down.py`, `node/cluster/test_backup.py` |
 | clients review 1 | fixed | [copies-count-toward-held-out-minimum](copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
 | clients review 2 | fixed | [camera-rename-ignores-default-camera](camera-rename-ignores-default-camera.md) | `logs/test_camera_rename.py` |
-| clients review 3 | open in part | [reencoded-training-episode-held-out](reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |
+| clients review 3 | [fixed in 0.5.0](../site-manifest.md) | [reencoded-training-episode-held-out](reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |
 | clients review 4 | fixed | [checkpoint-hides-bag-rows](checkpoint-hides-bag-rows.md) | `logs/test_wal_bags.py` |
 | clients-c 1 | fixed | [moved-logs-permute-export](moved-logs-permute-export.md) | `site/test_exports.py` |
 | clients-c 2 | fixed | [stale-action-rotation](stale-action-rotation.md) | `site/test_exports.py` |
@@ -63,7 +63,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | clients-f 4 | fixed | [unreadable-file-declines-for-a-day](unreadable-file-declines-for-a-day.md) | `logs/test_rescanned_logs.py` |
 | clients-f 5 | fixed | [command-bag-stops-site](command-bag-stops-site.md) | `logs/test_rescanned_logs.py` |
 | clients-f 6 | fixed | [growing-bag-leaves-selection](growing-bag-leaves-selection.md) | `logs/test_rescanned_logs.py` |
-| clients-f 7 | open in part | [one-large-episode-stops-site](one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
+| clients-f 7 | [fixed in 0.5.0](../site-manifest.md) | [one-large-episode-stops-site](one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
 | clients-f lead: action rotation | fixed | [rotation-lost-with-held-out-files](rotation-lost-with-held-out-files.md) | `site/test_exports.py` |
 | clients-f lead: bundle | fixed | [bundle-blobs-not-durable](bundle-blobs-not-durable.md) | `administration/test_replay.py` |
 | clients-f lead: held-out sides | fixed | [grown-episode-changes-side](grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
@@ -114,7 +114,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | cluster 18 | fixed | [moved-node-restarts](moved-node-restarts.md) | `administration/test_interrupted_changes.py` |
 | cluster 19, 31 | no bug | [storage-limits](storage-limits.md) | `storage/blobs/test_margin.py`, `storage/blobs/test_maintenance.py`, `storage/blobs/test_resizing.py`, `storage/blobs/test_archive.py` |
 | cluster 20 | no bug | [unbounded-round-end](unbounded-round-end.md) | `node/test_stuck_rounds.py` |
-| cluster 21 | open | [pool-key-rotation](pool-key-rotation.md) | `known_issues/test_pool_key.py` |
+| cluster 21 | [fixed in 0.5.0](../trust-chain.md) | [pool-key-rotation](pool-key-rotation.md) | `known_issues/test_pool_key.py` |
 | cluster 24 | fixed | [checkpoint-request-cost](checkpoint-request-cost.md) | `node/test_checkpoint_routes.py` |
 | cluster 25 | fixed | [shed-granted-permit](shed-granted-permit.md) | `node/test_admission.py` |
 | cluster 27 | no bug | [slow-minorities](slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
@@ -134,7 +134,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | configurations 8 | fixed | [deep-export-exceeds-tolerance](deep-export-exceeds-tolerance.md) | `model/test_export.py` |
 | configurations 9 | fixed | [huge-timeout](huge-timeout.md) | `administration/test_pool_config_file.py` |
 | connectors-d 1 | fixed | [other-camera-in-other-format](other-camera-in-other-format.md) | `logs/test_recording_selection.py` |
-| connectors-d 2 | open in part | [hdf5-unwritten-frames](hdf5-unwritten-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_recording_selection.py` |
+| connectors-d 2 | [fixed in 0.5.0](../log-assumptions.md) | [hdf5-unwritten-frames](hdf5-unwritten-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_recording_selection.py` |
 | connectors-d 3 | fixed | [held-out-below-minimum](held-out-below-minimum.md) | `logs/test_site_logs.py` |
 | connectors-d 4 | fixed | [column-spelling-between-recordings](column-spelling-between-recordings.md) | `logs/test_recording_selection.py` |
 | connectors-d 5 | fixed | [hdf5-empty-first-demo](hdf5-empty-first-demo.md) | `logs/test_recording_selection.py` |
@@ -156,9 +156,9 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
 | core-e 1 | fixed | [hung-uploads-delay-repair](hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | core-e 2 | fixed | [downloads-use-the-reserve](downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
-| core-e 3 | open in part | [margin-ignores-cut-links](margin-ignores-cut-links.md) | `node/test_links.py`, `node/cluster/test_failure_margin.py` |
+| core-e 3 | [fixed in 0.5.0](../one-live-format.md) | [margin-ignores-cut-links](margin-ignores-cut-links.md) | `node/test_links.py`, `node/cluster/test_failure_margin.py` |
 | core-e 4 | fixed | [outage-evicts-local-rounds](outage-evicts-local-rounds.md) | `storage/blobs/test_uploads.py` |
-| core-e 5 | open in part | [enabling-archive-reports-loss](enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
+| core-e 5 | [fixed in 0.5.0](../one-live-format.md) | [enabling-archive-reports-loss](enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
 | core-e lead: dashboard and archive | fixed | [dashboard-waits-for-archive](dashboard-waits-for-archive.md) | `node/test_dashboard_index.py` |
 | core-e lead: evicted base weights | fixed | [site-waits-for-evicted-weights](site-waits-for-evicted-weights.md) | `site/test_unavailable_outcome.py` |
 | core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
@@ -254,7 +254,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | lead: emptied volume | fixed | [false-failure-margin](false-failure-margin.md) | `storage/blobs/test_margin.py`, `node/cluster/test_failure_margin.py`, `administration/test_full_node.py` |
 | lead: eviction during an upgrade | fixed | [reports-evicted-during-upgrade](reports-evicted-during-upgrade.md) | `node/test_ledger_catalog.py` |
 | lead: export with retention | fixed | [export-names-no-remedy](export-names-no-remedy.md) | `administration/test_delta_access.py` |
-| lead: new recordings | open in part | [new-recordings-change-inputs](new-recordings-change-inputs.md) | `logs/test_column_identity.py` |
+| lead: new recordings | [fixed in 0.5.0](../site-manifest.md) | [new-recordings-change-inputs](new-recordings-change-inputs.md) | `logs/test_column_identity.py` |
 | lead: replacement of 0.3.0 | open | [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) | `node/test_ledger_catalog.py` |
 | lead: temporary archive files | fixed | [killed-upload-leaves-temporary-file](killed-upload-leaves-temporary-file.md) | `storage/blobs/test_interrupted_archiving.py` |
 | lead: two records of a restored pool's last round | fixed | [outdated-member-stops-pool](outdated-member-stops-pool.md) | `node/test_rollback_proof.py` |
@@ -262,7 +262,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | libaom false gaps | fixed | [frequent-vp9-losses](frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | logs 1 | fixed | [bag-clock-step](bag-clock-step.md) | `logs/test_bag_faults.py` |
 | logs 2 | fixed | [hdf5-external-links](hdf5-external-links.md) | `logs/test_hdf5_links.py` |
-| logs 3 | open in part | [lerobot-contradictory-metadata](lerobot-contradictory-metadata.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
+| logs 3 | [fixed in 0.5.0](../log-assumptions.md) | [lerobot-contradictory-metadata](lerobot-contradictory-metadata.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | logs 4, 15 | fixed | [lerobot-misaligned-frames](lerobot-misaligned-frames.md) | `logs/test_lerobot_alignment.py` |
 | logs 5 | fixed | [video-topic-corrupt-frames](video-topic-corrupt-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
 | logs 6 | fixed | [video-topic-corrupt-frames](video-topic-corrupt-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
@@ -275,7 +275,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | logs 13 | fixed | [slow-download-advice](slow-download-advice.md) | `site/test_local_faults.py` |
 | logs review 1 | fixed | [copy-of-provisional-episode](copy-of-provisional-episode.md) | `logs/test_site_logs.py` |
 | logs review 2 | fixed | [hdf5-checks-refuse-ordinary-files](hdf5-checks-refuse-ordinary-files.md) | `logs/test_recording_selection.py` |
-| logs review 3 | open in part | [frames-logged-in-bursts](frames-logged-in-bursts.md) | `logs/test_frame_bursts.py` |
+| logs review 3 | [fixed in 0.5.0](../log-assumptions.md) | [frames-logged-in-bursts](frames-logged-in-bursts.md) | `logs/test_frame_bursts.py` |
 | logs review 4 | fixed | [nv12-gray-image-passes-for-padding](nv12-gray-image-passes-for-padding.md) | `logs/test_bag_faults.py` |
 | logs review 5 | fixed | [camera-rename-refuses-second-stream](camera-rename-refuses-second-stream.md) | `logs/test_camera_rename.py` |
 | logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
@@ -325,7 +325,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | node-changes 3 | fixed | [administrators-revoke-each-other](administrators-revoke-each-other.md) | `node/test_member_writes.py` |
 | node-changes 5 | fixed | [late-write-into-recycled-file](late-write-into-recycled-file.md) | `storage/blobs/test_damage.py` |
 | node-changes 7 | fixed | [damaged-update-stripe](damaged-update-stripe.md) | `deterministic/test_node_faults.py` |
-| NV12 layouts of equal size | open in part | [nv12-layouts-of-equal-size](nv12-layouts-of-equal-size.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
+| NV12 layouts of equal size | [fixed in 0.5.0](../log-assumptions.md) | [nv12-layouts-of-equal-size](nv12-layouts-of-equal-size.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
 | operations 1, node-changes 6 | fixed | [restore-forks-chain](restore-forks-chain.md) | `node/cluster/test_reconciliation.py` |
 | operations 2 | fixed | [lost-round-roster-entry](lost-round-roster-entry.md) | `node/cluster/test_reconciliation.py` |
 | operations 3, first-pass operator 1 | fixed | [restore-deletes-weights](restore-deletes-weights.md) | `node/cluster/test_reconciliation.py` |
@@ -341,7 +341,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | operator review 1 | fixed | [trusted-disks-unordered-reinstatement](trusted-disks-unordered-reinstatement.md) | `node/cluster/test_old_disks.py` |
 | operator review 2 | fixed | [repeated-reinstatement](repeated-reinstatement.md) | `administration/test_repeated_commands.py` |
 | operator review 3 | fixed | [round-age-after-restore](round-age-after-restore.md) | `node/cluster/test_restore.py` |
-| operator review 4 | open in part | [wrong-archive-answers-not-found](wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
+| operator review 4 | [fixed in 0.5.0](../silent-workers-and-damaged-records.md) | [wrong-archive-answers-not-found](wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
 | operator review: false loss | fixed | [wrong-archive-counts-loss](wrong-archive-counts-loss.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
 | operator-c 1 | fixed | [margin-after-replace-node](margin-after-replace-node.md) | `administration/test_node_replacement.py` |
 | operator-c 2 | fixed | [new-node-has-stale-storage-settings](new-node-has-stale-storage-settings.md) | `administration/test_node_replacement.py`, `node/cluster/test_backup.py` |
@@ -363,14 +363,14 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | operator-e lead: archive | fixed | [replacement-without-archive](replacement-without-archive.md) | `administration/test_node_replacement.py`, `node/cluster/test_mixed_archives.py` |
 | operator-e lead: certificates | fixed | [rotation-during-move](rotation-during-move.md) | `node/cluster/test_keys.py` |
 | operator-e lead: reinstatement | fixed | [trusted-disks-repeat-revocation](trusted-disks-repeat-revocation.md) | `node/cluster/test_old_disks.py` |
-| operator-f 1 | open in part | [backup-of-rolled-back-pool](backup-of-rolled-back-pool.md) | `node/cluster/test_backup.py` |
+| operator-f 1 | [fixed in 0.5.0](../pool-log.md) | [backup-of-rolled-back-pool](backup-of-rolled-back-pool.md) | `node/cluster/test_backup.py` |
 | operator-f 2 | fixed | [reconcile-ignores-unreachable-archive](reconcile-ignores-unreachable-archive.md) | `node/cluster/test_backup.py` |
 | operator-f 3 | fixed | [lost-report-hides-status](lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
-| operator-g 1 | open in part | [repeated-installation](repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 1 | [fixed in 0.5.0](../pool-founding.md) | [repeated-installation](repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 2 | fixed | [backup-with-lost-record-and-node-down](backup-with-lost-record-and-node-down.md) | `administration/test_backup_with_node_down.py` |
 | operator-g 3 | fixed | [replacement-before-first-start](replacement-before-first-start.md), [restore-during-growth](restore-during-growth.md) | `node/cluster/test_repeated_installation.py`, `node/cluster/test_backup.py` |
-| operator-g 4 | open in part | [reinstalled-minority-founds](reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 4 | [fixed in 0.5.0](../pool-founding.md) | [reinstalled-minority-founds](reinstalled-minority-founds.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 5 | fixed | [lost-round-config-stops-sites](lost-round-config-stops-sites.md), [status-calls-lost-round-skipped](status-calls-lost-round-skipped.md) | `site/test_inspection.py`, `node/test_lost_round_config.py`, `administration/test_lost_round_status.py` |
 | operator-h 1 | open in part | [raised-retention-reports-loss](raised-retention-reports-loss.md) | `node/test_raised_retention.py` |
 | operator-h 2 | fixed | [first-upload-errors-raise-no-alert](first-upload-errors-raise-no-alert.md) | `node/test_request_counters.py` |
@@ -384,8 +384,8 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | pilot 12 | fixed | [explain-names-honest-site](explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
 | pilot 14 | fixed | [printed-commands-unquoted](printed-commands-unquoted.md) | `site/test_enrollment.py` |
 | property test, seed 880004 | fixed | [drift-hides-lost-frame](drift-hides-lost-frame.md) | `logs/test_fault_properties.py` |
-| property test, seed 880204 | open in part | [mean-period-hides-lost-frame](mean-period-hides-lost-frame.md) | `logs/test_fault_properties.py`, `logs/test_undetectable_faults.py` |
-| property test, seeds 990842 and 990940 | open | [equal-clips-pass-for-gops](equal-clips-pass-for-gops.md) | `logs/test_undetectable_faults.py` |
+| property test, seed 880204 | [fixed in 0.5.0](../log-assumptions.md) | [mean-period-hides-lost-frame](mean-period-hides-lost-frame.md) | `logs/test_fault_properties.py`, `logs/test_undetectable_faults.py` |
+| property test, seeds 990842 and 990940 | [fixed in 0.5.0](../log-assumptions.md) | [equal-clips-pass-for-gops](equal-clips-pass-for-gops.md) | `logs/test_undetectable_faults.py` |
 | random secrets, ports | fixed | [nondeterministic-tests](nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
@@ -399,7 +399,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | review of the core groups | fixed | [unequal-core-halves](unequal-core-halves.md) | `concurrency/test_core_groups.py` |
 | review of the cosignatures | fixed | [follow-clears-unchecked-count](follow-clears-unchecked-count.md) | `administration/test_delta_access.py` |
 | review of the damaged database | fixed | [empty-database-advises-upgrade](empty-database-advises-upgrade.md) | `storage/test_live_damage.py` |
-| review of the first start | open | [earlier-restore-over-changed-nodes](earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
+| review of the first start | [fixed in 0.5.0](../pool-founding.md) | [earlier-restore-over-changed-nodes](earlier-restore-over-changed-nodes.md) | `node/cluster/test_start_state.py` |
 | rounds 2 | fixed | [unshared-credits](unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
@@ -425,7 +425,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass guards 1 | fixed | [interrupted-reissue](interrupted-reissue.md) | `node/test_member_writes.py` |
 | second-pass guards 2 | fixed | [sites-keep-removed-addresses](sites-keep-removed-addresses.md) | `site/test_node_addresses.py` |
 | second-pass guards 3 | fixed | [restart-hides-dead-node](restart-hides-dead-node.md) | `node/test_worker_restarts.py` |
-| second-pass logs 1, 9 | open in part | [decimated-vp9-topic](decimated-vp9-topic.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
+| second-pass logs 1, 9 | [fixed in 0.5.0](../log-assumptions.md) | [decimated-vp9-topic](decimated-vp9-topic.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | second-pass logs 2, 6 | fixed | [clock-step-at-irregular-rates](clock-step-at-irregular-rates.md) | `logs/test_bag_faults.py` |
 | second-pass logs 3, 7 | fixed | [unit-check-and-idle-robots](unit-check-and-idle-robots.md) | `logs/test_mixed_logs.py` |
 | second-pass logs 4 | fixed | [hdf5-linked-attributes](hdf5-linked-attributes.md) | `logs/test_hdf5_links.py` |
@@ -433,7 +433,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass metadata 1 | fixed | [outdated-member-stops-pool](outdated-member-stops-pool.md) | `node/test_rollback_proof.py` |
 | second-pass metadata 2 | fixed | [waiting-site-sends-no-proof](waiting-site-sends-no-proof.md) | `node/cluster/test_old_disks.py` |
 | second-pass metadata 3 | fixed | [restored-node-refuses-own-disk](restored-node-refuses-own-disk.md) | `node/cluster/test_start_state.py` |
-| second-pass restore 1 | open in part | [restore-reuses-revision-number](restore-reuses-revision-number.md) | `node/cluster/test_reconciliation.py`, `protocol/test_checkpoints.py` |
+| second-pass restore 1 | [fixed in 0.5.0](../pool-log.md) | [restore-reuses-revision-number](restore-reuses-revision-number.md) | `node/cluster/test_reconciliation.py`, `protocol/test_checkpoints.py` |
 | second-pass restore 2, 3, 4 | fixed | [slow-site-blocks-reconcile](slow-site-blocks-reconcile.md) | `node/test_restore_uploads.py`, `site/test_revoked_site_report.py` |
 | second-pass restore 5 | fixed | [unrepeatable-commands](unrepeatable-commands.md) | `administration/test_interrupted_changes.py`, `node/cluster/test_reconciliation.py` |
 | second-pass restore 6 | fixed | [unrepeatable-commands](unrepeatable-commands.md) | `administration/test_interrupted_changes.py`, `node/cluster/test_reconciliation.py` |
@@ -441,7 +441,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | second-pass rounds 2 (overload excuses a withheld answer) | open in part | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) | `deterministic/test_withheld_answers.py`, `protocol/test_standings.py`, `known_issues/test_withheld_answers.py`, `known_issues/test_old_formats.py` |
 | second-pass site 1 (one frozen camera) | fixed | [one-frozen-camera](one-frozen-camera.md) | `logs/test_camera_variety.py` |
 | second-pass site 2 (answers cannot resume) | fixed | [answers-cannot-resume](answers-cannot-resume.md) | `node/test_resumed_transfers.py` |
-| short clock steps, late writes | open in part | [short-clock-step-among-irregular-frames](short-clock-step-among-irregular-frames.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
+| short clock steps, late writes | [fixed in 0.5.0](../log-assumptions.md) | [short-clock-step-among-irregular-frames](short-clock-step-among-irregular-frames.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | site 1, configurations 5, site lead (genesis configuration) | fixed | [min-quorum-pinned-too-low](min-quorum-pinned-too-low.md) | `site/test_limits.py`, `site/test_enrollment.py` |
 | site 2, pilot 7 | fixed | [pending-delta-ignores-limits](pending-delta-ignores-limits.md) | `site/test_limits.py` |
 | site 3, site 14, first-pass clients 13 | fixed | [failed-rescan-persists](failed-rescan-persists.md) | `site/test_local_faults.py` |
@@ -461,7 +461,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | site 18, pilot 11 | fixed | [site-replay-omits-aborted-round](site-replay-omits-aborted-round.md) | `administration/test_delta_access.py` |
 | site 19, pilot 15 | fixed | [python-api-raises-numpy-errors](python-api-raises-numpy-errors.md) | `model/test_export.py` |
 | site directory sweep | open in part | [unnamed-damaged-site-files](unnamed-damaged-site-files.md) | `site/test_directory_sweep.py`, `site/test_damaged_round_files.py` |
-| site directory sweep: limits | open in part | [damaged-limit-is-obeyed](damaged-limit-is-obeyed.md) | `site/test_settings_copy.py`, `site/test_directory_sweep.py` |
+| site directory sweep: limits | [fixed in 0.5.0](../site-manifest.md) | [damaged-limit-is-obeyed](damaged-limit-is-obeyed.md) | `site/test_settings_copy.py`, `site/test_directory_sweep.py` |
 | site directory sweep: settings | open in part | [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) | `site/test_directory_sweep.py`, `site/test_settings_copy.py` |
 | site leads (--follow batches, --auditor-key) | fixed | [auditor-never-catches-up](auditor-never-catches-up.md) | `administration/test_delta_access.py` |
 | site leads (join, rotate-key) | fixed | [interrupted-key-change](interrupted-key-change.md) | `site/test_enrollment.py` |
@@ -470,7 +470,7 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | SQLite WAL reset | fixed | [sqlite-log-bit-flip](sqlite-log-bit-flip.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damage_sweep.py` |
 | start-check review 1, operator-d 1 | fixed | [start-check-trusts-stored-releases](start-check-trusts-stored-releases.md) | `node/test_start_check.py` |
 | start-check review 2 | fixed | [old-disks-replace-checkpoints](old-disks-replace-checkpoints.md) | `node/cluster/test_old_disks.py` |
-| start-check review: stripped signature | open in part | [stripped-backup-without-marker](stripped-backup-without-marker.md) | `node/cluster/test_reconciliation.py` |
+| start-check review: stripped signature | [fixed in 0.5.0](../trust-chain.md) | [stripped-backup-without-marker](stripped-backup-without-marker.md) | `node/cluster/test_reconciliation.py` |
 | storage 1, core 2 | fixed | [unchecked-working-copy](unchecked-working-copy.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
 | storage 2 | fixed | [epoch-file-bit-flip](epoch-file-bit-flip.md) | `node/cluster/test_damaged_metadata.py`, `node/cluster/test_start_state.py` |
 | storage 3, core 6, dependencies 1 | fixed | [unreadable-piece](unreadable-piece.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
@@ -491,8 +491,8 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | storage 18 | fixed | [recoding-stalls](recoding-stalls.md) | `storage/blobs/test_archive_faults.py` |
 | storage review 1 | fixed | [full-node-beside-hung-volume](full-node-beside-hung-volume.md) | `deterministic/test_stripe_faults.py` |
 | storage review 2 | fixed | [early-eviction-counts-as-missing](early-eviction-counts-as-missing.md) | `storage/blobs/test_early_eviction.py` |
-| subsampled v3 video, last episode deleted | open in part | [subsampled-shared-video-refused](subsampled-shared-video-refused.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
-| surplus or missing frames inside a v3 video | open in part | [displaced-episodes-in-shared-video](displaced-episodes-in-shared-video.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
+| subsampled v3 video, last episode deleted | [fixed in 0.5.0](../log-assumptions.md) | [subsampled-shared-video-refused](subsampled-shared-video-refused.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
+| surplus or missing frames inside a v3 video | [fixed in 0.5.0](../log-assumptions.md) | [displaced-episodes-in-shared-video](displaced-episodes-in-shared-video.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | third-pass logs 1 | fixed | [held-out-bag-parts-trained-on](held-out-bag-parts-trained-on.md) | `logs/test_changed_logs.py` |
 | third-pass logs 2 | fixed | [held-out-bag-parts-trained-on](held-out-bag-parts-trained-on.md) | `logs/test_changed_logs.py` |
 | third-pass logs 3, 4, 5 | fixed | [unaligned-image-padding](unaligned-image-padding.md) | `logs/test_bag_faults.py` |
@@ -500,13 +500,13 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | third-pass logs 8 | open in part | [held-out-bag-parts-trained-on](held-out-bag-parts-trained-on.md) | `logs/test_changed_logs.py` |
 | third-pass metadata 1 | fixed | [skipped-rounds-hide-rollback](skipped-rounds-hide-rollback.md) | `site/test_client.py` |
 | third-pass restore 1 (X4, cluster 23) | fixed | [revoked-key-reads-blobs](revoked-key-reads-blobs.md) | `node/test_revoked_reader.py` |
-| third-pass site 1 (wide view declined) | open in part | [camera-variety-thresholds](camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
+| third-pass site 1 (wide view declined) | [fixed in 0.5.0](../site-manifest.md) | [camera-variety-thresholds](camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
 | third-pass site 2 (black and frozen camera) | fixed | [camera-variety-thresholds](camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
 | trace review 1 | fixed | [gaps-in-trace-repair](gaps-in-trace-repair.md) | `site/test_damaged_round_files.py` |
 | trace review 2 | open in part | [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md) | `site/test_damaged_round_files.py` |
 | trace review 3 | fixed | [trace-changes-during-answer](trace-changes-during-answer.md) | `site/test_changing_trace.py` |
 | trace review 4 | fixed | [upgraded-site-withholds-last-answer](upgraded-site-withholds-last-answer.md) | `site/test_changing_trace.py` |
 | trace review 5 | fixed | [changed-manifest-fails-audit](changed-manifest-fails-audit.md) | `site/test_changing_trace.py` |
-| VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](frequent-vp9-losses.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
+| VP9 with rate changes, jitter and loss | [fixed in 0.5.0](../log-assumptions.md) | [frequent-vp9-losses](frequent-vp9-losses.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
 | X1 | open | [running-majority-stays-down](running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | X2 to X12 | text corrected | [documented-limits](documented-limits.md) | None |
