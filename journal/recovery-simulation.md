@@ -28,6 +28,17 @@ The last one is a wrong assurance that no model of the quorums could show. Porti
 
 Two early "losses" were the simulator's own: my first stand-in for a restore kept a closed round without its slots, which no backup has. It now calls `build_initial_records`.
 
+## 20,000 schedules
+
+No schedule forked, and 6 reported another violation. `python -m tests.deterministic trace SEED` repeats one.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 500005413, 500008320, 500009562, 500019449 | The report omits a delta that has a receipt. | Each stalls a node's metadata during the recovery. In the first, which I traced, the witness's long poll waits for that node to store its reply, so the site learns the new epoch after the simulator's deadline of 3 s and does not upload again. |
+| 500003375, 500003560 | A command fails with `NOT_FOUND`. | A restore loses the configuration between its upload and the change of the settings. |
+
+Both are open. The poll should end when the epoch changes, even while its reply is being stored.
+
 ## What it does not cover
 
 - etcd is one store, so no two runs of the nodes are live at once. Only the model has that. Founding and the guard against a minority of old disks are outside it too.
