@@ -1,13 +1,16 @@
 """Backups and archives that the earlier releases wrote, and a restore that loses the upgrade."""
 
 import asyncio
+import re
 import shutil
 
 import pytest
 
+from coframe.client.witness import Witness
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, UnavailableError
+from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
@@ -64,16 +67,55 @@ async def test_snapshot_from_before_the_upgrade_continues_the_later_chain(pool):
         assert (await pool.publish_round(4)).parent_hash == hash_message(lost_head)
 
 
+async def lose_old_round(pool):
+    snapshot_path = shutil.copytree(pool.directory / "pool/node-0", pool.directory / "snapshot")
+    await pool.finish_old_round()
+    replace_node_directory(pool, snapshot_path)
+
+
+async def follow_upgrade_advice(pool, error):
+    match = re.search(r"coframe (site confirm-root \S+)", str(error))
+    assert match, error
+    await asyncio.to_thread(invoke_command, *match[1].split(), "--directory", pool.site_directory)
+    await pool.administrator.get_head()  # Returns once the pool has resumed.
+    await pool.upgrade_format()
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_upgrade_that_interrupts_a_recovery_prints_the_root_that_the_site_needs(pool, monkeypatch):
+    exchange_report, is_recovering, is_released = Witness._exchange_report, asyncio.Event(), asyncio.Event()
+
+    async def pause_after_headers(witness, wait_ms):
+        if witness._supplied is not None and witness._supply_data is not None:
+            is_recovering.set()
+            await is_released.wait()
+        return await exchange_report(witness, wait_ms)
+
+    await lose_old_round(pool)
+    monkeypatch.setattr(Witness, "_exchange_report", pause_after_headers)
+    await pool.upgrade_site()
+    async with pool.run_node():
+        await is_recovering.wait()
+        with pytest.raises(UnavailableError, match="read-only") as failure:
+            await pool.upgrade_format()
+        is_released.set()
+        await follow_upgrade_advice(pool, failure.value)
+        head = await pool.publish_round(3)
+        assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
+
+
 @pytest.mark.parametrize("is_site_late", [False, True])
 async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_release_keeps_it(tmp_path, is_site_late):
     async with open_archive("v4", tmp_path) as pool:
-        snapshot_path = shutil.copytree(pool.directory / "pool/node-0", pool.directory / "snapshot")
-        await pool.finish_old_round()
-        replace_node_directory(pool, snapshot_path)
+        await lose_old_round(pool)
         if not is_site_late:
             await pool.upgrade_site()
         async with pool.run_node():
-            await pool.upgrade_format()
+            try:
+                await pool.upgrade_format()
+            except UnavailableError as error:  # The command replaced the keys before the site had sent its weights.
+                assert not is_site_late
+                await follow_upgrade_advice(pool, error)
             if is_site_late:
                 await pool.run_command("resume")
                 assert "No round opens yet" in await pool.run_command("status")

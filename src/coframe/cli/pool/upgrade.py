@@ -19,7 +19,7 @@ from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import FORMAT_VERSION
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import RELEASE
@@ -39,7 +39,12 @@ def upgrade_pool(
     root_key_path, keys = root_key_path or get_root_key_path(credentials), None
     if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
         keys = run_with_client(credentials, partial(create_first_root, root_key_path=root_key_path))
-    config = _store_upgrade(credentials) if is_changed else previous
+    try:
+        config = _store_upgrade(credentials) if is_changed else previous
+    except UnavailableError as error:
+        # The shared key is replaced, and a recovery may await a site that cannot verify the nodes without the root.
+        advice = [*_describe_keys(keys, root_key_path), "Then repeat `coframe pool upgrade`."]
+        raise UnavailableError("\n".join([error.message, *advice]), error.reason) from error
     if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no log.
         run_with_log(credentials, PoolClient.get_settings)
     if as_json:
