@@ -69,7 +69,6 @@ async def test_successive_disk_losses_and_a_rollback_lose_nothing(pool_path):
 async def test_two_of_five_nodes_rejoin_while_the_other_is_down_or_rejoining(pool_path):
     async with MetadataCluster(pool_path, 5) as cluster:
         await cluster.create_record(A, "record", b"value")
-        cluster.wipe_disk(B)
         cluster.wipe_disk(D)
         async with cluster.open_gateway(A) as gateway:
             # D had removed its old member when it failed.
@@ -83,6 +82,7 @@ async def test_two_of_five_nodes_rejoin_while_the_other_is_down_or_rejoining(poo
                 return True
 
             await wait_until(remove_old_member)
+            cluster.wipe_disk(B)  # Only now: with two of five voters down, the leader may remove B's member itself.
             cluster.start_node(B)
             await cluster.wait_until_ready([B])
             members = await list_members(gateway)
