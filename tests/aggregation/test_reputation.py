@@ -112,7 +112,7 @@ def test_round_below_its_quorum_changes_no_penalty():
 def test_low_agreement_earns_no_penalty_once_the_honest_deltas_no_longer_agree():
     """The offsets of a converged pool sum to zero, so its agreements are negative."""
     agreements = [-Q16_ONE // 12] * 8 + [-Q16_ONE // 6] * 2
-    assert _rate_agreements(agreements) == [0] * 10
+    assert _rate_agreements(agreements, range(10)) == [0] * 10
 
 
 @pytest.mark.slow

@@ -35,6 +35,7 @@ from coframe.aggregation.shares import (
     FillTerm,
     compute_fill_weights,
     describe_mean,
+    get_steady_weight,
     list_fill_terms,
     select_shares,
     update_shares,
@@ -42,13 +43,15 @@ from coframe.aggregation.shares import (
 from coframe.aggregation.site_votes import count_votes
 from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
+from coframe.aggregation.weight_cap import cap_weights
 from coframe.audit.scheme import AuditScheme
 from coframe.model.data import Episodes
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
-from coframe.protocol.gate_config import Measurements, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview
+from coframe.protocol.organizations import divide_weight, merge_votes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import (
     Commitment,
@@ -208,7 +211,12 @@ class RoundContext:
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
         return self._add_gated_delta(
-            cast(GatedDelta, gated), payload, partial_sum, thread_count, commitment.approves_base
+            cast(GatedDelta, gated),
+            payload,
+            partial_sum,
+            thread_count,
+            commitment.participant,
+            commitment.approves_base,
         )
 
     def evaluate_gates(
@@ -239,7 +247,7 @@ class RoundContext:
             gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._add_gated_delta(gated, payload, partial_sum, thread_count, approves_base)
+        return self._add_gated_delta(gated, payload, partial_sum, thread_count, participant, approves_base)
 
     def add_delta(
         self,
@@ -264,8 +272,8 @@ class RoundContext:
 
     def list_capped_deltas(self, accepted: Sequence[DecidedT]) -> list[DecidedT]:
         """Return the entries whose weight exceeds the round's cap. ``combine_stripe`` needs their payloads."""
-        cap = self._compute_weight_cap(accepted)
-        return [entry for entry, item in zip(accepted, _list_measurements(accepted), strict=True) if item.weight > cap]
+        rows = zip(accepted, _list_measurements(accepted), self._cap_weights(accepted), strict=True)
+        return [entry for entry, measured, weight in rows if weight < measured.weight]
 
     def list_fill_terms(self, accepted: Sequence[Decided], omitted_sites: Collection[str] = ()) -> list[FillTerm]:
         """Return what keeps the sites' shares steady, without the references of ``omitted_sites``."""
@@ -359,7 +367,7 @@ class RoundContext:
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them. May raise ``ChangedInputError``."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        is_approved = count_votes([entry.approves_base for entry in _list_measurements(accepted)], self.record.quorum)
+        is_approved = count_votes(merge_votes(_list_measurements(accepted)), self.record.quorum)
         total_weight = self._sum_weights(accepted)
         finished = self._get_result_check().validate_revision(applied, total_weight, thread_count, is_approved)
         update_effect = self._gates.measure_update_effect(applied.weights, thread_count)
@@ -416,33 +424,34 @@ class RoundContext:
         weights = {
             entry.participant: item.weight for entry, item in zip(accepted, _list_measurements(accepted), strict=True)
         }
+        for site, affiliation in (self.record.affiliations or {}).items():
+            limits[site] = min(limits.get(site, FULL_WEIGHT), get_steady_weight(shares, site)) // affiliation.site_count
         limits |= dict.fromkeys(omitted_sites, 0)
         return compute_fill_weights(shares, self.record.round_number, limits, weights, self._sum_weights(accepted))
 
     def _parse_payload(self, payload: Bytes) -> Payload:
         return self.rules.parse_payload(self.config.model, payload, self.config.recipe)
 
-    def _compute_weight_cap(self, accepted: Sequence[Decided]) -> int:
-        weights = [entry.weight for entry in _list_measurements(accepted)]
-        return self.rules.compute_weight_cap(weights, self.record.quorum)
+    def _cap_weights(self, accepted: Sequence[Decided]) -> list[int]:
+        return cap_weights(_list_measurements(accepted), self.record.quorum, self.rules.compute_weight_cap)
 
     def _sum_weights(self, accepted: Sequence[Decided]) -> int:
-        cap = self._compute_weight_cap(accepted)
-        return sum(min(entry.weight, cap) for entry in _list_measurements(accepted))
+        return sum(self._cap_weights(accepted))
 
     def _export_cap_correction(
         self, stripe: Stripe, accepted: Sequence[Decided], payloads: Sequence[Bytes]
     ) -> Bytes | None:
-        """Return the sum that replaces the contribution of each capped delta by one with the cap as its weight."""
-        capped, cap = _list_measurements(self.list_capped_deltas(accepted)), self._compute_weight_cap(accepted)
+        """Return the sum that replaces the contribution of each capped delta by one with its capped weight."""
+        rows = zip(_list_measurements(accepted), self._cap_weights(accepted), strict=True)
+        capped = [(measurements, weight) for measurements, weight in rows if weight < measurements.weight]
         if len(payloads) != len(capped):
-            raise CoframeError(f"capped_payloads has {len(payloads)} entries, expected {len(capped)} at a cap of {cap}")
+            raise CoframeError(f"capped_payloads has {len(payloads)} entries, expected {len(capped)}")
         if not capped:
             return None
         correction = self.create_partial_sum()
-        for payload, measurements in zip(payloads, capped, strict=True):
+        for payload, (measurements, weight) in zip(payloads, capped, strict=True):
             layers = self._add_payload("a capped delta", payload, measurements, correction, -1)
-            add_contribution(self._describe_contribution(layers, replace(measurements, weight=cap)), correction)
+            add_contribution(self._describe_contribution(layers, replace(measurements, weight=weight)), correction)
         return correction.export_stripe(stripe)
 
     def _add_payload(
@@ -477,17 +486,15 @@ class RoundContext:
         payload: Bytes,
         partial_sum: PartialSum | None,
         thread_count: int,
+        participant: str,
         approves_base: bool | UnsetType,
     ) -> Verdict:
         verdict, layers = gated
         if verdict.refusal or not verdict.measurements:
             return verdict
-        checksum = add_contribution(
-            self._describe_contribution(layers, verdict.measurements), partial_sum, thread_count
-        )
-        verdict = replace(
-            verdict, measurements=replace(verdict.measurements, checksum=checksum, approves_base=approves_base)
-        )
+        measured = divide_weight(verdict.measurements, (self.record.affiliations or {}).get(participant, UNSET))
+        checksum = add_contribution(self._describe_contribution(layers, measured), partial_sum, thread_count)
+        verdict = replace(verdict, measurements=replace(measured, checksum=checksum, approves_base=approves_base))
         self.on_delta_accepted(verdict, payload)
         return verdict
 

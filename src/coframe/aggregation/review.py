@@ -8,7 +8,8 @@ Each is close to linear in the delta, so noise that a coalition adds to hide its
 - *Overshoot*: the product of the delta's change of the predictions with the update's. Honest changes are mostly noise
   that averages out. Those of a coalition add up, so they are what the update does.
 
-Each is compared with the round's median. journal/reputation.md has the measured values.
+Each is compared with the round's median. Only an organization's first delta enters a median, so that no number of
+sites can move one. journal/reputation.md has the measured values.
 """
 
 import math
@@ -34,6 +35,7 @@ from coframe.protocol.gate_config import (
     RoundReview,
     UpdateEffect,
 )
+from coframe.protocol.organizations import group_by_organization
 from coframe.protocol.rounds import Verdict
 
 MIN_COMPARED_COUNT = 3
@@ -81,30 +83,38 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
 
 def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[str, Verdict]) -> RoundReview:
     accepted = _select_accepted(verdicts)
-    if limits.review is UNSET or len(accepted) < MIN_COMPARED_COUNT:
+    groups = group_by_organization([measured for measured, _ in accepted.values()])
+    if limits.review is UNSET or len(groups) < MIN_COMPARED_COUNT:
         return RoundReview({}, history)
     measurements, sketches = zip(*accepted.values(), strict=True)
     rows, clip_norm = stack_sketches(sketches)[:, :SKETCH_LENGTH], min(limits.clip_norm, history.median_norm)
-    cosines, median_index = [], (len(rows) - 2) // 2  # The largest cosine is the delta's own.
+    references = [group[0] for group in groups]
+    own_columns = {index: column for column, group in enumerate(groups) for index in group}
+    cosines, median_index, reference_rows = [], (len(groups) - 2) // 2, rows[references]
     for start in range(0, len(rows), ROWS_PER_BLOCK):
-        block = compute_cosines(rows[start : start + ROWS_PER_BLOCK], rows)
+        block = compute_cosines(rows[start : start + ROWS_PER_BLOCK], reference_rows)
+        for offset, row in enumerate(block):
+            row[own_columns[start + offset]] = row.max()  # The median omits the largest cosine.
         cosines += np.partition(block, median_index, axis=1)[:, median_index].tolist()
     comparisons = {
         site: Comparison(agreement=cosine * min(measured.norm, clip_norm) // clip_norm)
         for site, measured, cosine in zip(accepted, measurements, cosines, strict=True)
     }
-    return RoundReview(comparisons, _update_medians(limits.review, history, measurements))
+    return RoundReview(
+        comparisons, _update_medians(limits.review, history, [measurements[index] for index in references])
+    )
 
 
-def _rate_agreements(agreements: Sequence[int]) -> list[int]:
+def _rate_agreements(agreements: Sequence[int], references: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for less than half of the median agreement.
 
     Near convergence the honest offsets sum to zero. A penalty would then move the model away from its site, which
     lowers that site's agreement further.
     """
-    if (median := statistics.median_low(agreements)) < MIN_MEDIAN_AGREEMENT:
+    sample = [agreements[index] for index in references]
+    if (median := statistics.median_low(sample)) < MIN_MEDIAN_AGREEMENT:
         return [0] * len(agreements)
-    margin = max(AGREEMENT_MARGIN, AGREEMENT_SPREAD_FACTOR * _compute_spread(agreements, median))
+    margin = max(AGREEMENT_MARGIN, AGREEMENT_SPREAD_FACTOR * _compute_spread(sample, median))
     ratios = ((agreement + margin) * Q16_ONE // (median + margin) for agreement in agreements)
     return [min(max(MINIMUM_SLOPE * (Q16_ONE // 2 - ratio), 0), MAX_AGREEMENT_PENALTY) for ratio in ratios]
 
@@ -116,10 +126,10 @@ def _measure_reversals(sketches: Sequence[bytes], previous_sketch: bytes | Unset
     return [-cosine for cosine in cosines.ravel().tolist()]
 
 
-def _rate_reversals(reversals: Sequence[int]) -> list[int]:
+def _rate_reversals(reversals: Sequence[int], references: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for undoing the previous update much more than the median delta does."""
-    median = statistics.median_high(reversals)
-    limit = max(max(0, median) + REVERSAL_MARGIN, median + REVERSAL_SPREAD_FACTOR * _compute_spread(reversals, median))
+    median = statistics.median_high(sample := [reversals[index] for index in references])
+    limit = max(max(0, median) + REVERSAL_MARGIN, median + REVERSAL_SPREAD_FACTOR * _compute_spread(sample, median))
     return [max(MINIMUM_SLOPE * (reversal - limit), 0) for reversal in reversals]
 
 
@@ -129,13 +139,14 @@ def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], updat
     return [math.isqrt(effect * update.energy) * cosine >> 15 for effect, cosine in pairs]
 
 
-def _rate_overshoots(overshoots: Sequence[int], effects: Sequence[int]) -> list[int]:
+def _rate_overshoots(overshoots: Sequence[int], effects: Sequence[int], references: Sequence[int]) -> list[int]:
     """Return the Q16 penalty for exceeding the median overshoot by more than the median effect plus the spread.
 
     The overshoot of a larger effect varies more, and the gates have already lowered its weight.
     """
-    median, typical_effect = statistics.median_high(overshoots), max(MIN_EFFECT, statistics.median_high(effects))
-    limit = typical_effect + _compute_spread(overshoots, median)
+    median = statistics.median_high(sample := [overshoots[index] for index in references])
+    typical_effect = max(MIN_EFFECT, statistics.median_high(effects[index] for index in references))
+    limit = typical_effect + _compute_spread(sample, median)
     ratios = (
         (overshoot - median) * Q16_ONE // math.isqrt(limit**2 * max(effect, typical_effect) // typical_effect)
         for overshoot, effect in zip(overshoots, effects, strict=True)
@@ -161,12 +172,14 @@ def penalize_sites(
         overshoots = _measure_overshoots(effects, sketches, metrics.update_effect)
         reversals = _measure_reversals(sketches, metrics.previous_sketch)
         agreements = [comparisons[site].agreement or 0 for site in accepted]
-        minimums = map(max, _rate_agreements(agreements), _rate_reversals(reversals))
-        rows = zip(accepted, overshoots, reversals, minimums, _rate_overshoots(overshoots, effects), strict=True)
+        references = [group[0] for group in group_by_organization(measurements)]
+        minimums = map(max, _rate_agreements(agreements, references), _rate_reversals(reversals, references))
+        increases = _rate_overshoots(overshoots, effects, references)
+        rows = zip(accepted, overshoots, reversals, minimums, increases, strict=True)
         for site, overshoot, reversal, minimum, increase in rows:
             evidence = max(minimum, increase)
             comparisons[site] = replace(comparisons[site], overshoot=overshoot, reversal=reversal, evidence=evidence)
-            if len(accepted) >= MIN_WEIGHTED_COUNT:
+            if len(references) >= MIN_WEIGHTED_COUNT:
                 penalties[site] = max(minimum, previous.get(site, 0) + increase if increase else penalties[site])
     bounded = {site: min(penalty, policy.max_penalty) for site, penalty in penalties.items()}
     history = replace(review.history, penalties={site: penalty for site, penalty in bounded.items() if penalty})

@@ -44,9 +44,9 @@ def cast_vote(
 
 
 def count_votes(votes: Sequence[bool | UnsetType], quorum: int) -> bool | UnsetType:
-    """Return whether the sites of the accepted deltas approve the base, or UNSET if too few vote to approve it.
+    """Return whether the accepted deltas' organizations approve the base, or UNSET if too few vote to approve it.
 
-    An approval needs most of those sites, and over two thirds of ``quorum``. At the default quorum that is over a third
+    An approval needs most of them, and over two thirds of ``quorum``. At the default quorum that is over a third
     of the roster, so a lying 30% cannot approve even in a round that most honest sites miss.
     """
 

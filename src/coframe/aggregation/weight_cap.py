@@ -2,14 +2,16 @@
 
 A site can subtract its own delta from a revision. The worst case is that it has the second largest weight: only the
 deltas from the third on then mask the first. With equal weights at the quorum, those are ``quorum - 2``.
+An organization knows the deltas of all its sites, so their weights count as one.
 """
 
 import bisect
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from coframe.protocol.gate_config import FULL_WEIGHT
+from coframe.protocol.gate_config import FULL_WEIGHT, Measurements
+from coframe.protocol.organizations import group_by_organization
 
-# The default ``min_quorum`` of a site. It bounds the capped deltas, whose payloads every node reads again, to 7.
+# The default ``min_quorum`` of a site. It bounds the capped organizations, whose payloads are read again, to 7.
 MAX_MASKING_QUORUM = 10
 MIN_MASKING_QUARTERS = 3  # Of the squared weights that mask a delta among ``quorum`` equal ones.
 
@@ -30,3 +32,16 @@ def compute_weight_cap(weights: Sequence[int], quorum: int) -> int:
         return 4 * squared_weights < MIN_MASKING_QUARTERS * masking_count * min(largest, cap) ** 2
 
     return bisect.bisect_left(range(1, FULL_WEIGHT + 1), True, key=is_exposed)
+
+
+def cap_weights(
+    measurements: Sequence[Measurements], quorum: int, compute_cap: Callable[[Sequence[int], int], int]
+) -> list[int]:
+    """Return each accepted delta's weight in the average. The sites of a capped organization lose equal fractions."""
+    weights, groups = [measured.weight for measured in measurements], group_by_organization(measurements)
+    totals = [sum(weights[index] for index in group) for group in groups]
+    cap = compute_cap(totals, quorum)
+    for group, total in zip(groups, totals, strict=True):
+        for index in group if total > cap else ():
+            weights[index] = max(1, weights[index] * cap // total)
+    return weights

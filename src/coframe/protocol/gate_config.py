@@ -7,7 +7,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import MAX_INTEGER, Count, Digest, Message, PositiveCount
-from coframe.protocol.members import MemberName
+from coframe.protocol.members import Affiliation, MemberName
 from coframe.protocol.site_shares import SiteShares
 
 Q16_ONE = 1 << 16
@@ -137,6 +137,7 @@ class Measurements(Message, frozen=True):
     gate_weight: Weight | UnsetType = UNSET
     steady_weight: Weight | UnsetType = UNSET
     approves_base: bool | UnsetType = UNSET  # Version 5. That of the commitment.
+    affiliation: Affiliation | UnsetType = UNSET  # Version 5. ``weight`` has been divided by its site count.
 
     @property
     def earned_weight(self) -> int:

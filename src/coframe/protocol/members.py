@@ -14,6 +14,7 @@ MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r
 Salt = Annotated[str, msgspec.Meta(min_length=64)]
 """32 secret bytes in hexadecimal, so that nobody can confirm a guess of a blob from its hash, and then padding."""
 
+MAX_ORGANIZATION_SITE_COUNT = 256  # Each site's weight is at least 1, of the organization's 256.
 _JOINERS = "\u200c\u200d"  # Persian and Indic spellings need them.
 
 
@@ -59,6 +60,12 @@ class Member(Message, frozen=True):
     reinstated_round: Count = 0  # A suspension for an offense up to and including this round is lifted.
     version: Literal[1] = 1
     key_change: KeyChange | UnsetType = UNSET  # Releases 0.2.0 to 0.4.0 stored it. Nothing reads it.
+    organization: MemberName | UnsetType = UNSET  # UNSET stands for ``name``.
+
+    @property
+    def organization_key(self) -> str:
+        """Equal for the members of one organization."""
+        return (self.organization or self.name).casefold()
 
     @property
     def is_active_site(self) -> bool:
@@ -86,12 +93,28 @@ def hash_replaced_members(current: Mapping[str, Member], requested: Iterable[Mem
     return derive_bytes("replaced members", encode_message(states)).hex()
 
 
+class Affiliation(Message, frozen=True):
+    """The organization of a site that shares it with other sites on a round's roster."""
+
+    label: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]  # A keyed hash of its name.
+    site_count: PositiveCount  # On the roster.
+
+
+Affiliations = dict[MemberName, Affiliation]
+
+
 class Roster(Message, frozen=True):
     """The sites that may submit in a round."""
 
     public_keys: dict[MemberName, Digest]
     version: Literal[1, 3] = 1
     salt: Salt | UnsetType = UNSET  # Version 3.
+    affiliations: Affiliations | UnsetType = UNSET  # In rounds of version 5. UNSET if it would be empty.
+
+    @property
+    def organization_count(self) -> int:
+        affiliations = self.affiliations or {}
+        return len(self.public_keys) - len(affiliations) + len({entry.label for entry in affiliations.values()})
 
 
 class Standing(Message, frozen=True):

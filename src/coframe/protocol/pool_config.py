@@ -30,10 +30,10 @@ class RoundPolicy(Message, frozen=True):
     deadline_ms: PositiveCount = 780_000
     extension_ms: Count = 30_000
     challenge_timeout_ms: PositiveCount = 60_000
-    quorum_percent: Annotated[int, Meta(ge=1, le=100)] | UnsetType = UNSET  # Version 3. Of the round's roster.
+    quorum_percent: Annotated[int, Meta(ge=1, le=100)] | UnsetType = UNSET  # Version 3. Of the roster's organizations.
 
-    def compute_quorum(self, roster_size: int) -> int:
-        return max(self.quorum, roster_size * (self.quorum_percent or 0) // 100)
+    def compute_quorum(self, organization_count: int) -> int:
+        return max(self.quorum, organization_count * (self.quorum_percent or 0) // 100)
 
 
 class PoolConfig(Message, frozen=True):

@@ -14,7 +14,7 @@ from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.hash_tree import HashTree
-from coframe.protocol.members import Roster, Standing
+from coframe.protocol.members import Affiliations, Roster, Standing
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.rounds import (
     Commitment,
@@ -62,9 +62,11 @@ class RecordRules:
     hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
     records_reverts: bool = False  # Whether a record marks a revert and has ages, and a revision has ``age``.
 
-    def build_roster(self, public_keys: dict[str, str], data_key: DataKey) -> Roster:
+    def build_roster(
+        self, public_keys: dict[str, str], data_key: DataKey, affiliations: Affiliations | None = None
+    ) -> Roster:
         """The same keys give the same roster, so it is stored and copied only when it changes."""
-        roster = Roster(public_keys)
+        roster = Roster(public_keys, affiliations=affiliations or UNSET)
         if not self.hides_sites:
             return roster
         salt = data_key.derive_bytes("roster salt", encode_message(roster)).hex()
@@ -74,7 +76,7 @@ class RecordRules:
         """Return the record to sign, from one with the round's penalties and shares."""
         if shares := record.get_history().shares:
             record = replace(record, shares_hash=hash_message(shares))
-        return record.with_penalties({}) if self.hides_sites else record
+        return replace(record.with_penalties({}), affiliations=UNSET) if self.hides_sites else record
 
     def record_revert(
         self, record: RoundRecord, parent: Revision, best: Revision, before_revert: PreRevertState | UnsetType

@@ -29,7 +29,8 @@ def build_extract(index: AcceptedIndex, participant: str) -> ReportExtract:
 def build_open_report(report: RoundReport) -> RoundReport:
     """Return what sites may read of a round with open deltas: ``report`` itself, unless it describes earlier rounds.
 
-    The penalties of the round's own sites stay, since they decide its weights. A version 2 record shows all penalties.
+    The penalties and affiliations of the round's own sites stay, since they decide its weights. A version 2 record
+    shows all penalties.
     """
     redacted = replace(report, standings={}, refused_attempts=report.refused_attempts and UNSET)
     if report.penalties is not UNSET:
@@ -39,6 +40,8 @@ def build_open_report(report: RoundReport) -> RoundReport:
             return {name: penalty for name, penalty in penalties.items() if name in participants}
 
         redacted = replace(redacted, penalties=select_penalties(report.penalties))
+        affiliations = {name: entry for name, entry in (report.affiliations or {}).items() if name in participants}
+        redacted = replace(redacted, affiliations=affiliations or UNSET)
         if (review := report.review) is not UNSET:
             history = replace(review.history, penalties=select_penalties(review.history.penalties))
             redacted = replace(redacted, review=replace(review, history=history))

@@ -19,7 +19,7 @@ from coframe.protocol.encoding import (
 )
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
-from coframe.protocol.members import MemberName, Salt, Standing
+from coframe.protocol.members import Affiliations, MemberName, Salt, Standing
 from coframe.protocol.signatures import Signed
 from coframe.protocol.site_shares import SiteShares
 
@@ -82,6 +82,7 @@ class RoundRecord(HashedMessage, frozen=True):
     before_revert: PreRevertState | UnsetType = UNSET  # Version 4. Set exactly if ``is_revert`` is.
     shares_hash: Digest | UnsetType = UNSET  # Version 5. Of the ``SiteShares`` that apply, which no site may read.
     challenge_key: Digest | UnsetType = UNSET  # Version 5. derive_challenge_key
+    affiliations: Affiliations | UnsetType = UNSET  # Version 5. Those of the roster; absent from the signed record.
 
     def get_base_age(self) -> int:
         """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
@@ -212,10 +213,13 @@ class RoundReport(HashedMessage, frozen=True):
     penalties: dict[MemberName, PositiveCount] | UnsetType = UNSET  # Version 3. Those that applied in this round.
     salt: Salt | UnsetType = UNSET  # Version 3.
     shares: SiteShares | UnsetType = UNSET  # Version 5. Those that applied in this round.
+    affiliations: Affiliations | UnsetType = UNSET  # Version 5. Those of the roster.
 
     def get_private_record(self) -> RoundRecord:
-        """Return the record with the round's penalties and shares."""
-        return self.record if self.penalties is UNSET else self.record.with_penalties(self.penalties, self.shares)
+        """Return the record with the round's penalties, shares and affiliations."""
+        if self.penalties is UNSET:
+            return self.record
+        return replace(self.record.with_penalties(self.penalties, self.shares), affiliations=self.affiliations)
 
     def get_reviewed_history(self) -> GateHistory:
         return GateHistory() if self.review is UNSET else self.review.history

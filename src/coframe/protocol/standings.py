@@ -1,6 +1,6 @@
 """Suspension for failed and abandoned audits. Without it a forger gets a new challenge in every round."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
@@ -95,3 +95,13 @@ def is_suspended(member: Member, standing: Standing | None, round_number: int) -
     if standing is None or member.reinstated_round >= standing.last_offense_round:
         return False
     return round_number <= standing.suspended_until_round
+
+
+def select_roster_sites(
+    members: Iterable[Member], standings: Mapping[str, Standing], round_number: int
+) -> list[Member]:
+    return [
+        member
+        for member in members
+        if member.is_active_site and not is_suspended(member, standings.get(member.name), round_number)
+    ]

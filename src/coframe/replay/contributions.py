@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from coframe.aggregation.weight_cap import cap_weights
 from coframe.formats import get_round_format
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
@@ -59,9 +60,10 @@ def convert_verdict(site: str, verdict: Verdict) -> Contribution:
     if refusal or item.weight >= DAMPED_WEIGHT:
         return item
     if measured.earned_weight >= DAMPED_WEIGHT * FULL_WEIGHT:
-        return replace(
-            item, message=f"weight {item.weight:.3f}, which rises slowly so that no revision shows the site."
-        )
+        cause = "which rises slowly so that no revision shows the site"
+        if measured.affiliation is not UNSET:
+            cause = f"since the {measured.affiliation.site_count} sites of its organization share one weight"
+        return replace(item, message=f"weight {item.weight:.3f}, {cause}.")
     is_penalized = measured.reputation is not UNSET and measured.reputation < DAMPED_WEIGHT * FULL_WEIGHT
     cause = "for the site's deltas in earlier rounds" if is_penalized else "by the gates"
     message = f"weight {item.weight:.3f}, lowered {cause}. The site should check its logs with `coframe data preview`."
@@ -91,11 +93,13 @@ def assign_attempts(attempts: Iterable[RefusedAttempt]) -> list[tuple[int, Contr
 
 def _cap_weights(report: RoundReport, items: Sequence[Contribution]) -> list[Contribution]:
     """Lower the verdicts' weights to those of the average. The cap is no site's fault, so it changes no outcome."""
-    weights = [round(item.weight * FULL_WEIGHT) for item in items if item.reason is None]
-    cap = get_round_format(report.record.version).combining.compute_weight_cap(weights, report.record.quorum)
+    verdicts = {entry.participant: entry.verdict for entry in report.submissions if entry.is_accepted}
+    accepted = {site: verdict.measurements for site, verdict in verdicts.items() if verdict.measurements}
+    compute_cap = get_round_format(report.record.version).combining.compute_weight_cap
+    caps = dict(zip(accepted, cap_weights(list(accepted.values()), report.record.quorum, compute_cap), strict=True))
 
     def cap_weight(item: Contribution) -> Contribution:
-        if item.reason is not None or item.weight * FULL_WEIGHT <= cap:
+        if item.weight * FULL_WEIGHT <= (cap := caps.get(item.site, FULL_WEIGHT)):
             return item
         message = f"the round's cap lowered its weight from {item.weight:.3f} to {cap / FULL_WEIGHT:.3f}."
         if item.message:

@@ -10,6 +10,7 @@ from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import (
     Refusal,
     Revision,
@@ -94,12 +95,11 @@ async def recompute_header(
 
 def _check_quorum(report: RoundReport) -> bool:
     """Return whether the round has its quorum. Raises ``IntegrityError`` if it has not, and reports otherwise."""
-    accepted_count, quorum = len(select_accepted(report.submissions)), report.record.quorum
-    if accepted_count < quorum:
-        message = f"{accepted_count} deltas are accepted and the quorum is {quorum}"
-        _require_same_reason("the round", report.skip, Refusal(Reason.BELOW_QUORUM, message))
+    shortfall = find_quorum_shortfall((item.verdict for item in report.submissions), report.record.quorum)
+    if shortfall is not None:
+        _require_same_reason("the round", report.skip, shortfall)
         require_equal("the measurement of a round below its quorum", report.metrics, None)
-    return accepted_count >= quorum
+    return shortfall is None
 
 
 async def _recompute_revision(

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.aggregation.shares import assume_steady_weight
 from coframe.client.absent_blobs import is_absent_from_majority
@@ -232,7 +233,9 @@ class SiteReplay:
         defect = find_quorum_defect(accepted_count, extract.record)
         if result.skip is None and defect is not None:
             raise IntegrityError(defect)
-        if result.skip is not None and result.skip.reason == Reason.BELOW_QUORUM and defect is None:
+        # From version 5, enough deltas may come from too few organizations, which no site may know.
+        is_below_quorum = result.skip is not None and result.skip.reason == Reason.BELOW_QUORUM
+        if is_below_quorum and defect is None and extract.record.version < 5:
             raise IntegrityError(f"the round is reported as below its quorum, but {accepted_count} deltas are accepted")
         self._submission_count += submission_count
         self._accepted_count += accepted_count
@@ -260,7 +263,7 @@ class SiteReplay:
             require_equal("the site's standing", entry.standing, expected.get(self._name))
 
     async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:
-        """Like its penalty, the site's steady weight follows from other sites' deltas, so it is taken as given."""
+        """Like its penalty, the site's steady weight and affiliation follow from other sites, so they are given."""
         config, measured = (
             await recomputer.read_message(extract.record.config, PoolConfig),
             entry.submission.verdict.measurements,
@@ -271,6 +274,8 @@ class SiteReplay:
             else UNSET
         )
         record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {}, shares)
+        if measured and measured.affiliation:
+            record = replace(record, affiliations={self._name: measured.affiliation})
         computation = await recomputer.start_round(record, extract.secret, is_for_verdicts=True)
         recompute = partial(recompute_verdicts, recomputer, computation, [entry.submission])
         if not await self._recompute_unless_deleted(recompute, [entry.submission]):

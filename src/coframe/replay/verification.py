@@ -193,7 +193,8 @@ async def _check_records(
     check_report(history, result, report, config)
     check_succession(history, report, previous, config)
     check_commitments(report, roster)
-    require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(len(roster.public_keys)))
+    require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(roster.organization_count))
+    require_equal("the report's affiliations", report.affiliations, roster.affiliations)
     if not is_round_aborted(report):
         await check_base_weights(recomputer, history, report.record, config)
 

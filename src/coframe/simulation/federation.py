@@ -23,8 +23,8 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
-from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview
+from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
 
 _NO_PAYLOAD = describe_blob(BlobKind.SUBMISSION, 0, b"")
@@ -234,9 +234,8 @@ class Federation:
         self, context: RoundContext, partial_sums: Sequence[PartialSum], verdicts: list[Verdict]
     ) -> FederatedRound:
         accepted, self._update = _list_accepted(verdicts), None
-        if len(accepted) < context.record.quorum:
-            message = f"{len(accepted)} deltas were accepted, below the quorum of {context.record.quorum}"
-            return FederatedRound(verdicts, None, Refusal(Reason.BELOW_QUORUM, message))
+        if (shortfall := find_quorum_shortfall(verdicts, context.record.quorum)) is not None:
+            return FederatedRound(verdicts, None, shortfall)
         update, checksum = self.combine_sums(context, partial_sums, verdicts)
         unhalved = context.finish_revision(update, [checksum], accepted)
         final_update, finished = context.halve_update(update, unhalved, accepted)

@@ -244,11 +244,13 @@ def check_sampled_refusals(rounds: Sequence[EndedRound], profiles: dict[str, Sit
 
 def _check_quorum(report: RoundReport) -> Iterator[str]:
     """Promise 5."""
-    count, quorum = len(_list_accepted(report)), report.record.quorum
+    affiliations, quorum = report.affiliations or {}, report.record.quorum
+    accepted_names = [item.participant for item in report.submissions if item.is_accepted]
+    count = len({affiliations.get(name, name) for name in accepted_names})
     if report.revision is not None and count < quorum:
-        yield f"the round published with {count} accepted deltas, but its quorum is {quorum}"
+        yield f"the round published with {count} accepted organizations, but its quorum is {quorum}"
     if report.skip is not None and report.skip.reason is Reason.BELOW_QUORUM and count >= quorum:
-        yield f"the round was skipped as below quorum with {count} accepted deltas, but its quorum is {quorum}"
+        yield f"the round was skipped as below quorum with {count} accepted organizations, but its quorum is {quorum}"
 
 
 def _check_disclosure(observations: Observations, report: RoundReport, state: FinalState) -> Iterator[str]:

@@ -13,7 +13,8 @@ from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Member
-from coframe.protocol.standings import is_suspended
+from coframe.protocol.organizations import count_organizations
+from coframe.protocol.standings import select_roster_sites
 from coframe.protocol.witnesses import WitnessChange, compute_final_index, propose_witnesses
 from coframe.storage.clock import get_unix_time_ms
 
@@ -27,14 +28,9 @@ async def list_candidates(
     ledger: Ledger, records: Records, round_state: RoundState, members: list[Member]
 ) -> tuple[list[str], int]:
     """Return the next round's roster and quorum."""
-    standings, round_number = await records.get_standings(round_state), round_state.round_number + 1
-    names = [
-        member.name
-        for member in members
-        if member.is_active_site and not is_suspended(member, standings.get(member.name), round_number)
-    ]
+    sites = select_roster_sites(members, await records.get_standings(round_state), round_state.round_number + 1)
     config = await records.get_config((await ledger.get_settings()).config)
-    return names, config.rounds.compute_quorum(len(names))
+    return [site.name for site in sites], config.rounds.compute_quorum(count_organizations(sites))
 
 
 def needs_snapshot(state: LogState) -> bool:

@@ -61,7 +61,8 @@ async def commit_report(
         tuple(item for item in attempts if (item.participant, item.round_number) not in saved),
         review,
     )
-    history = (await records.get_private_record(state)).get_history()
+    private_record = await records.get_private_record(state)
+    report, history = replace(report, affiliations=private_record.affiliations), private_record.get_history()
     report = rules.complete_report(report, history.penalties, history.shares)
     # The revision's blobs and the report are durable before the transaction that names them.
     report_blob = await records.store_message(report, record.round_number)

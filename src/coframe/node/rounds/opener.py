@@ -29,10 +29,11 @@ from coframe.protocol.challenges import derive_challenge_key
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import Member
+from coframe.protocol.organizations import build_affiliations, count_organizations
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord, build_pre_revert_state, hash_round_secret
-from coframe.protocol.standings import is_suspended
+from coframe.protocol.standings import select_roster_sites
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -61,7 +62,8 @@ class Opener:
         self._peers = peers
         self._notify = notify
         self._settings: PoolSettings | None = None
-        self._site_names: set[str] = set()
+        self._sites: dict[str, Member] = {}
+        self._organization_count = 0
         self._blocking_cause: str | None = None
 
     async def run(self) -> None:
@@ -76,8 +78,9 @@ class Opener:
 
     async def _follow_members(self) -> None:
         async for _, members in self._ledger.watch_members():
-            self._site_names -= {member.name for member in members}
-            self._site_names |= {member.name for member in members if _is_enrolled_site(member)}
+            current = self._sites | {member.name: member for member in members}
+            self._sites = {name: member for name, member in current.items() if member.is_active_site}
+            self._organization_count = count_organizations(self._sites.values())
             self._notify()
 
     async def _follow_finality(self) -> None:
@@ -93,7 +96,7 @@ class Opener:
             try:
                 if self._settings is not None:
                     config = await self._records.get_config(self._settings.config)
-                    byte_count = len(self._site_names) * get_site_bytes(config)
+                    byte_count = len(self._sites) * get_site_bytes(config)
                     local_bytes = get_local_bytes(config, self._runtime.settings.storage)
                     self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count, local_bytes))
             except (CoframeError, OSError) as error:
@@ -123,8 +126,8 @@ class Opener:
             return self._report_blocking_cause(round_format.describe_required_upgrade(), is_error=True)
         if self._ledger.log.state.awaits_first_sites:
             return self._report_blocking_cause(FIRST_SITES_CAUSE)
-        if len(self._site_names) < (quorum := config.rounds.quorum):
-            return self._report_blocking_cause(f"fewer sites than the quorum of {quorum} are enrolled")
+        if self._organization_count < (quorum := config.rounds.quorum):
+            return self._report_blocking_cause(f"fewer organizations than the quorum of {quorum} have a site")
         available = self._peers.get_available_nodes()
         if (node_count := sum(heartbeat.has_capacity for heartbeat in available.values())) < self._peers.majority:
             is_full = self._peers.is_full
@@ -151,16 +154,10 @@ class Opener:
         standings = report.standings if report else {}
         rules = get_round_format(config.version).records
         membership_version = await self._ledger.get_membership_version()
-        roster = rules.build_roster(
-            {
-                member.name: member.public_key
-                for member in await self._ledger.list_members()
-                if member.public_key is not None
-                and _is_enrolled_site(member)
-                and not is_suspended(member, standings.get(member.name), round_number)
-            },
-            self._runtime.keys.data_key,
-        )
+        sites = select_roster_sites(await self._ledger.list_members(), standings, round_number)
+        public_keys = {site.name: site.public_key for site in sites if site.public_key is not None}
+        data_key = self._runtime.keys.data_key
+        roster = rules.build_roster(public_keys, data_key, build_affiliations(sites, data_key))
         roster_blob = describe_blob(BlobKind.RECORD, 0, encode_message(roster))
         if report is None or report.record.roster != roster_blob:
             await self._records.store_message(roster)
@@ -186,7 +183,7 @@ class Opener:
             best_weights=best.weights,
             config=settings.config,
             roster=roster_blob,
-            quorum=config.rounds.compute_quorum(len(roster.public_keys)),
+            quorum=config.rounds.compute_quorum(roster.organization_count),
             deadline_ms=compute_round_budget(config).deadline_ms,
             secret_hash=hash_round_secret(secret),
             challenge_key=derive_challenge_key(config.version, secret),
@@ -211,10 +208,6 @@ class Opener:
         if (notice := describe_shortening(config)) is not None:
             logger.info("round_policy_shortened", round=round_number, notice=notice)
         return opened
-
-
-def _is_enrolled_site(member: Member) -> bool:
-    return member.role == Role.SITE and member.public_key is not None and not member.is_revoked
 
 
 def get_local_bytes(config: PoolConfig, storage: StorageOptions) -> int:

@@ -19,6 +19,7 @@ from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import RoundReview
+from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import Refusal, RefusedAttempt, select_accepted
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -71,9 +72,8 @@ class Publisher:
         comparison = start_task(asyncio.to_thread(_review_twice, record.round_number, review_deltas))
         accepted, roster = select_accepted(submissions), await self._records.get_roster(record.roster)
         omitted_sites = history.shares.list_removed_sites(roster) if history.shares else []
-        if len(accepted) < record.quorum:
-            message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"
-            combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message))
+        if (shortfall := find_quorum_shortfall(verdicts.values(), record.quorum)) is not None:
+            combination = Combination(None, shortfall)
         else:
             if self._attempted_round_number == record.round_number:  # A lost reference may have failed that attempt.
                 omitted_sites = sorted(

@@ -12,6 +12,7 @@ from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIF
 from coframe.node.state.ledger import Slot
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import Reason
+from coframe.protocol.members import Affiliation
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.round_budget import RoundBudget
 from coframe.protocol.rounds import Refusal
@@ -52,7 +53,7 @@ class RoundTimer:
     def __init__(self, policy: RoundPolicy, budget: RoundBudget) -> None:
         self.budget = budget
         self._policy = policy
-        self._accepted_count = 0
+        self._accepted_organizations: set[Affiliation | str] = set()
         self.stall_s = 0.0
         self._shared_credit_s = 0.0
         self._disturbed_until = -math.inf
@@ -64,7 +65,9 @@ class RoundTimer:
     def record_slot(self, slot: Slot, now: float) -> None:
         """``slot`` has advanced. Call this once for each write that is seen."""
         self._uploads.pop(slot.participant, None)
-        self._accepted_count += slot.is_accepted
+        if slot.verdict is not None and slot.is_accepted:
+            measured = slot.verdict.measurements
+            self._accepted_organizations.add((measured and measured.affiliation) or slot.participant)
         if slot.verdict is not None or len(slot.answers) == EXCHANGE_COUNT:
             self._challenges.pop(slot.participant, None)
             return
@@ -136,7 +139,7 @@ class RoundTimer:
     def get_closing_time(self, now: float) -> float:
         """Return when the round closes if some site still has no verdict then, and nothing else happens."""
         budget = self.budget
-        extension_ms = budget.extension_ms if self._accepted_count < self._policy.quorum else 0
+        extension_ms = budget.extension_ms if len(self._accepted_organizations) < self._policy.quorum else 0
         deadline = (budget.deadline_ms + extension_ms) / 1000
         closing_time = max(deadline + self.stall_s, self._disturbed_until)
         if now >= closing_time:

@@ -5,6 +5,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.concurrency.duty_cycle import DutyCycle
 from coframe.concurrency.tasks import TaskCache
@@ -91,10 +92,11 @@ class Records:
         return (await self.get_ended_round(state, state.result.round_number)).report
 
     async def get_private_record(self, state: RoundState) -> RoundRecord:
-        """Return the record of the round that has not ended, with the penalties and shares of the latest report."""
+        """Return the record of the round that has not ended, with its penalties, shares and affiliations."""
         report = await self.get_latest_report(state)
         record, history = state.require_record(), report.get_next_history() if report else GateHistory()
-        return record.with_penalties(history.penalties, history.shares if record.shares_hash else UNSET)
+        record = record.with_penalties(history.penalties, history.shares if record.shares_hash else UNSET)
+        return replace(record, affiliations=(await self.get_roster(record.roster)).affiliations)
 
     async def get_standings(self, state: RoundState) -> dict[str, Standing]:
         report = await self.get_latest_report(state)
