@@ -32,7 +32,7 @@ class SimulatedBlobStore:
         self._disks = disks
         self._world = disks.world
         self._host = disks.world.nodes[node_index]
-        health = SimpleNamespace(set_elected_nodes=lambda _: asyncio.sleep(0))
+        health = SimpleNamespace(set_elected_nodes=lambda _: asyncio.sleep(0), adopt_view=lambda _: None)
         self.peers = SimpleNamespace(
             ping_majority=self._ping_majority,
             get_lagging_votes=frozenset,

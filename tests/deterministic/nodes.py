@@ -178,7 +178,7 @@ class SimulatedPool:
         await ledger.log.load()
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1)
-        router = Router(control, settings, admission.scheduler)
+        router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
         with replace_attributes([(web, "Application", _RouteTable)]):
             routes = application.create_application(context, SimpleNamespace(record_request=lambda *_: None), ())

@@ -12,13 +12,17 @@ from coframe.node.control import ControlClient
 from coframe.node.rounds.progress import Routing, fetch_routing
 from coframe.node.settings import NodeSettings
 from coframe.protocol.routing import AVOID_NODES_HEADER, PREFERRED_NODE_HEADER, format_node_indices
+from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.upload_scheduler import UploadScheduler
 
 SHED_STEP_COUNT = 3  # A move shows in the reports after two intervals, so each interval moves a part of the excess.
 
 
 class Router:
-    def __init__(self, control: ControlClient, settings: NodeSettings, scheduler: UploadScheduler) -> None:
+    def __init__(
+        self, control: ControlClient, settings: NodeSettings, scheduler: UploadScheduler, health: PeerHealth
+    ) -> None:
+        self._health = health
         self._control = control
         self._settings = settings
         self._scheduler = scheduler
@@ -38,6 +42,8 @@ class Router:
             routing = await fetch_routing(
                 self._control, self._settings.node_index, None if routing.excess_count else routing
             )
+            if routing.health is not None:
+                self._health.adopt_view(routing.health)
             self._header = format_node_indices(routing.slow_nodes + routing.lost_nodes)
             self._deficits = routing.deficits
             shed_count = math.ceil(routing.excess_count / SHED_STEP_COUNT / max(1, self._settings.api_worker_count))

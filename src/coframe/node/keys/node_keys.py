@@ -27,6 +27,10 @@ class NodeKeys:
         self._signer = Signer(certified.signing_key, trust_root.trust_version)
         return secrets
 
+    def list_regions(self) -> tuple[str, ...]:
+        """Return each node's region. The result is empty until the pool has a trust chain."""
+        return tuple(node.region for node in chain.key_set.message.nodes) if (chain := self.trust_root.chain) else ()
+
     @property
     def is_certified(self) -> bool:
         return self._signer is not None

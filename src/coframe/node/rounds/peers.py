@@ -24,10 +24,12 @@ from coframe.concurrency.timing import (
 )
 from coframe.node.control import ControlClient
 from coframe.node.rounds.clock_rates import ClockRates
+from coframe.node.rounds.round_trips import RoundTripEstimator
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.health import HealthView, NodeState
 
 HEARTBEAT_PATH = "/heartbeat"
 HEARTBEAT_TIMEOUT_S = FAILURE_TIMEOUT_S
@@ -60,6 +62,7 @@ class Heartbeat(Message, frozen=True):
     has_api_worker: bool = True  # Without one, it serves no site and stores no piece for a peer.
     reaches_peer_ports: bool = True  # Of a majority. Otherwise it can store no submission.
     has_certified_key: bool = True  # Without one, it cannot encrypt the log entry of a round's transition.
+    round_trips_ms: tuple[Count, ...] = ()  # To each node.
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
     monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
 
@@ -93,6 +96,7 @@ class Peers:
         has_api_worker: Callable[[], bool] = lambda: True,
         reaches_peer_ports: Callable[[], bool] = lambda: True,
         has_certified_key: Callable[[], bool] = lambda: True,
+        list_regions: Callable[[], tuple[str, ...]] = tuple,
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
@@ -111,6 +115,8 @@ class Peers:
         self._has_api_worker = has_api_worker
         self._reaches_peer_ports = reaches_peer_ports
         self._has_certified_key = has_certified_key
+        self._list_regions = list_regions
+        self._round_trips = [RoundTripEstimator() for _ in range(settings.node_count)]
         self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
@@ -152,6 +158,7 @@ class Peers:
             self._has_api_worker(),
             self._reaches_peer_ports(),
             self._has_certified_key(),
+            tuple(estimator.round_trip_ms for estimator in self._round_trips),
         )
 
     def build_heartbeat_reply(self) -> Heartbeat:
@@ -163,6 +170,22 @@ class Peers:
     def get_answering_nodes(self) -> dict[int, Heartbeat]:
         replies = self._replies | {self.node_index: self.build_heartbeat()}
         return {index: reply for index, reply in sorted(replies.items()) if reply is not None}
+
+    def get_health_view(self) -> HealthView:
+        answering, working, indices = (
+            self.get_answering_nodes(),
+            self.get_working_nodes(),
+            range(len(self._round_trips)),
+        )
+        states = dict.fromkeys(self.get_available_nodes(), NodeState.DEGRADED) | dict.fromkeys(
+            working, NodeState.HEALTHY
+        )
+        return HealthView(
+            self.node_index,
+            tuple(states.get(index, NodeState.UNREACHABLE) for index in indices),
+            self._list_regions(),
+            tuple(answering[index].round_trips_ms if index in answering else () for index in indices),
+        )
 
     def get_available_nodes(self) -> dict[int, Heartbeat]:
         return {index: reply for index, reply in self.get_answering_nodes().items() if reply.is_available}
@@ -253,6 +276,11 @@ class Peers:
                     shared = elected
             await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
 
+    async def share_health_view(self, adopt_view: Callable[[HealthView], None]) -> None:
+        while True:
+            adopt_view(self.get_health_view())
+            await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+
     async def run(self) -> None:
         await asyncio.gather(asyncio.Event().wait(), *map(self._poll_peer, self._replies))
 
@@ -260,6 +288,8 @@ class Peers:
         return (reply := self._replies[node_index]) is not None and reply.is_available
 
     def _record_times(self, node_index: int, reply: Heartbeat | None, sent_at: float) -> None:
+        if reply is not None:
+            self._round_trips[node_index].record_sample(time.monotonic() - sent_at, sent_at)
         if reply is None or reply.monotonic_ms is UNSET:
             self.clock_rates.remove_peer(node_index)
         else:

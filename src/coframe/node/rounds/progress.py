@@ -9,6 +9,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import UnavailableError
+from coframe.protocol.health import HealthView
 
 ROUND_TIMES_PATH = "/round-times"
 ROUTING_PATH = "/routing"
@@ -31,6 +32,7 @@ class Routing(Message, frozen=True):
     lost_nodes: tuple[int, ...] = ()
     excess_count: Count = 0  # Of this node's backlog over its share.
     deficits: tuple[Count, ...] = ()  # With an excess: how far each node's backlog is below its share.
+    health: HealthView | None = None
 
 
 async def fetch_round_times(control: ControlClient, node_index: int) -> RoundTimes | None:

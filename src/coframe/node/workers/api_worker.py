@@ -47,7 +47,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         await wait_for_cluster_version(runtime.metadata)
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, worker_index)
-        router = Router(control, settings, admission.scheduler)
+        router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)

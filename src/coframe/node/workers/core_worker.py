@@ -72,6 +72,7 @@ class CoreWorker:
             lambda: self._queues.has_api_worker(runtime.settings.node_index, time.monotonic()),
             runtime.blobs.peers.reaches_majority,
             lambda: runtime.keys.is_certified,
+            runtime.keys.list_regions,
         )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
@@ -118,6 +119,7 @@ class CoreWorker:
             self._view.run(self._runtime.blobs.peers.ping_majority),
             self.peers.run(),
             self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
+            self.peers.share_health_view(self._runtime.blobs.peers.health.adopt_view),
             self._log_driver.run(),
             self._opener.run(),
             maintain_cluster_version(self._runtime.metadata, settings.node_index, settings.node_count),
@@ -192,7 +194,9 @@ class CoreWorker:
         )
         slow = self.peers.get_slow_nodes() | self.peers.get_impaired_nodes(includes_stalled=is_deadline_near)
         available = self.peers.get_available_nodes().keys()
-        routing = Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)))
+        routing = Routing(
+            tuple(sorted(slow & available)), tuple(sorted(slow - available)), health=self.peers.get_health_view()
+        )
         payload_counts = self._queues.count_payloads(available - slow, time.monotonic())
         if active is not None and payload_counts.get(node_index):
             excess_counts = compute_excess_counts(payload_counts, active.table.slots.values())

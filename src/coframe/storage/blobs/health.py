@@ -15,6 +15,7 @@ import structlog
 
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
 from coframe.protocol.errors import RefusalError
+from coframe.protocol.health import HealthView
 from coframe.storage.blobs.file_io import list_names, run_compute_task
 
 LAG_TICK_S = TICK_S / 2  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
@@ -38,7 +39,8 @@ class PeerHealth:
     about both kinds of *slow* node. A write leaves out an elected one, and a suspected one only while it lags.
     """
 
-    def __init__(self, blobs_directory: Path, node_index: int) -> None:
+    def __init__(self, blobs_directory: Path, node_index: int, node_count: int = 1) -> None:
+        self.view = HealthView.build_initial(node_index, node_count)
         self._directory = blobs_directory / SLOW_DIRECTORY_NAME
         self._elected_directory = self._directory / ELECTED_DIRECTORY_NAME
         self._node_index = node_index
@@ -50,6 +52,9 @@ class PeerHealth:
         self._refresher: asyncio.Task[None] | None = None
         self._scorer: asyncio.Task[None] | None = None
         self._unwritten_markers: dict[int, asyncio.Task[None]] = {}
+
+    def adopt_view(self, view: HealthView) -> None:
+        self.view = view
 
     def get_slow_nodes(self) -> frozenset[int]:
         return self.get_suspected_nodes() | self.elected_nodes

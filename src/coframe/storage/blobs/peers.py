@@ -139,7 +139,7 @@ class PeerGroup:
         self.node_index = network.node_index
         self.node_count = len(network.addresses)
         self.fault_tolerance = get_fault_tolerance(self.node_count)
-        self.health = PeerHealth(directory.path, network.node_index)
+        self.health = PeerHealth(directory.path, network.node_index, self.node_count)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
