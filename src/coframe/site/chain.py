@@ -22,6 +22,7 @@ from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import abandon_rounds, describe_abandonment
 from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
 from coframe.site.state import AppliedDiscontinuity, SiteStore
+from coframe.site.update_chain import MAX_UPDATE_COUNT
 
 LAGGING_NODE_DELAY_S = 0.1
 
@@ -44,7 +45,7 @@ class ChainFollower:
         self._store = store
         self._unsaved_revisions: list[Signed[Revision]] = []
         self.head = store.state.head
-        self.recent_revisions = deque([] if self.head is None else [self.head.message], maxlen=2)
+        self.recent_revisions = deque([] if self.head is None else [self.head.message], maxlen=MAX_UPDATE_COUNT + 1)
 
     async def save_head(self, **other_changes: Any) -> None:
         """Make the head durable, together with ``other_changes`` to the site's state."""
@@ -129,7 +130,7 @@ class ChainFollower:
         final_number = min(kept_number, (await self._pool.get_head()).message.number)
         self.head = next(iter(await self._pool.list_revisions(final_number, 1)), None)
         self._unsaved_revisions.clear()
-        self.recent_revisions = deque([] if self.head is None else [self.head.message], maxlen=2)
+        self.recent_revisions = deque([] if self.head is None else [self.head.message], maxlen=MAX_UPDATE_COUNT + 1)
         return head
 
     def _get_next_number(self) -> int:

@@ -1,6 +1,7 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ from coframe.site.evidence import Evidence, Violation, save_evidence
 from coframe.site.options import SiteOptions
 from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import SiteStore
+from coframe.site.update_chain import find_update_chain
 from coframe.site.weights import WeightsFile
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, remove_obsolete_files
 
@@ -126,7 +128,7 @@ class PoolFollower:
                 continue
             if (signed := status.record) is not None and self._is_new_record(signed):
                 await self._adopt_record(signed, status.phase, epoch)
-                loading = self._load_round(signed, status.phase)
+                loading = self._load_round(signed, status)
                 if current := await run_until_first(loading, self._wait_for_outage(signed.message.round_number)):
                     return current
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
@@ -206,15 +208,19 @@ class PoolFollower:
         if phase != "ended" and self.pool.connection.adopt_node_urls(signed.message.node_urls or ()):
             await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
 
-    async def _load_round(self, signed: Signed[RoundRecord], phase: str) -> Round:
-        record = signed.message
+    async def _load_round(self, signed: Signed[RoundRecord], status: RoundStatus) -> Round | None:
+        """Return None if a download has outlasted the round's deadline, so that the caller polls the round again."""
+        record, deadline = signed.message, time.monotonic() + status.remaining_ms / 1000
         entry = await self._load_roster_entry(record)
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
-        is_open = phase == "open" and record.parent_revision == self.get_head().number
+        is_open = status.phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
+            is_behind = self.weights.digest != record.base_weights.digest
             await self.synchronize_weights(record.base_weights)
+            if is_behind and time.monotonic() > deadline:
+                return None
         self._returned_record = record
         return Round(signed, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
 
@@ -305,7 +311,8 @@ class PoolFollower:
                 await self._download_update(revision)
 
         await self._wait_for_log(find_revision)
-        if self._prefetch is None and (revision := find_revision()) is not None and self._has_base_weights(revision):
+        revision = find_revision()
+        if self._prefetch is None and revision and self._find_update_chain(revision.weights, revision) == [revision]:
             self._prefetch = revision.weights, asyncio.create_task(download_revision(revision))
         await asyncio.Future()
 
@@ -346,30 +353,27 @@ class PoolFollower:
         return self.chain.head.message
 
     async def synchronize_weights(self, weights: BlobRef) -> None:
-        """Download one update if that is enough, and otherwise the whole model."""
+        """Download the updates that lead to ``weights``, or the whole model if that is smaller."""
         await self._finish_prefetch(weights)
         if self.weights.digest == weights.digest:
             return
-        head = self.get_head()
-        if head.weights == weights and head.update is not None and self._has_base_weights(head):
-            try:
-                await self._download_update(head)
-                return
-            except (IntegrityError, RefusalError) as error:
-                if isinstance(error, RefusalError) and error.reason != Reason.NOT_FOUND:
-                    raise
-                logger.warning("the update failed; downloading the whole model", cause=str(error))
-        self.check_disk_limit(weights.size)
-        await self.weights.download_weights(self.pool, weights)
+        try:
+            for revision in self._find_update_chain(weights):
+                await self._download_update(revision)
+        except (IntegrityError, RefusalError) as error:
+            if isinstance(error, RefusalError) and error.reason != Reason.NOT_FOUND:
+                raise
+            logger.warning("the update failed; downloading the whole model", cause=str(error))
+        if self.weights.digest != weights.digest:
+            self.check_disk_limit(weights.size)
+            await self.weights.download_weights(self.pool, weights)
 
     async def _download_update(self, revision: Revision) -> None:
         if revision.update is not None:
             codec = get_round_format(revision.version).combining.update_codec
             await self.weights.download_update(self.pool, codec, revision.update, revision.weights)
 
-    def _has_base_weights(self, revision: Revision) -> bool:
-        known = {recent.number: recent.weights for recent in self.chain.recent_revisions}
-        if (record := self.store.state.record) is not None:
-            known[record.message.base_revision] = record.message.base_weights  # Converted, after an upgrade.
-        base = known.get(revision.base_revision)
-        return base is not None and (base.digest, base.size) == (self.weights.digest, revision.weights.size)
+    def _find_update_chain(self, weights: BlobRef, *newer_revisions: Revision) -> list[Revision]:
+        revisions, signed = [*self.chain.recent_revisions, *newer_revisions], self.store.state.record
+        record = None if signed is None else signed.message
+        return find_update_chain(revisions, record, self.weights.digest, weights)

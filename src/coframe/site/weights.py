@@ -94,8 +94,12 @@ class WeightsFile:
     async def download_update(self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef) -> None:
         """Apply ``update`` in place. Raises ``IntegrityError`` unless the result is ``weights``."""
         stream = UpdateStream(codec, np.frombuffer(self._buffer, np.int32), update.size)
-        self.digest = None
-        await pool.download_chunks(update, lambda _, data: stream.apply_bytes(data))
+
+        def apply_chunk(_offset: int, data: bytes) -> None:
+            self.digest = None  # A download that fails before its first byte leaves the weights usable.
+            stream.apply_bytes(data)
+
+        await pool.download_chunks(update, apply_chunk)
         if (digest := stream.get_digest()) != weights.digest:
             raise IntegrityError(f"the updated weights have hash {digest}, expected {weights.digest}")
         self.digest = digest
