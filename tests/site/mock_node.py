@@ -46,6 +46,7 @@ class MockNode:
         self.is_paused = False  # Answers nothing.
         self.is_cut_off = False  # Reports that it is not ready, and answers nothing else.
         self.is_busy = False  # Reports that it is ready, and answers nothing else.
+        self.round_trip_s = 0.0  # Delays the probes by which a site measures its distance.
         self.reply_headers: dict[str, str] = {}
         self.corrupts_blobs = False
         self.proxy_status: int | None = None  # Of an HTML page that replaces the reply to each PUT.
@@ -63,6 +64,7 @@ class MockNode:
         application.add_routes(
             [
                 web.get("/ready", self._get_readiness),
+                web.get("/health", self._get_health),
                 web.post("/v1/join", self._join_pool),
                 web.get("/v1/member", self._get_member),
                 web.get(TRUST_PATH, self._get_trust_chain),
@@ -140,7 +142,7 @@ class MockNode:
 
     @web.middleware
     async def _authenticate(self, request: web.Request, handler: Callable) -> web.StreamResponse:
-        if request.path in ("/ready", LOG_SYNC_PATH):  # A site sends both in the background.
+        if request.path in ("/ready", "/health", LOG_SYNC_PATH):  # A site sends these in the background.
             return await handler(request)
         self.targets.append(request.raw_path)
         await self._pass_point("request", request)
@@ -157,6 +159,10 @@ class MockNode:
 
     async def _get_trust_chain(self, _: web.Request) -> web.Response:
         return build_reply(self.pool.trust_chain)
+
+    async def _get_health(self, _: web.Request) -> web.Response:
+        await asyncio.sleep(self.round_trip_s)
+        return web.Response(text="alive\n")
 
     async def _get_readiness(self, _: web.Request) -> web.Response:
         await wait_until(lambda: not self.is_paused)

@@ -11,6 +11,7 @@ import structlog
 from coframe.client.attempt import Attempt, ClientState, ProxyLimitError
 from coframe.client.chain_exchange import exchange_chains
 from coframe.client.credentials import Credentials
+from coframe.client.node_order import Tiers, order_nodes
 from coframe.client.requests import ClientOptions, Request
 from coframe.client.watchdog import IdleConnectionError, StallError, Watchdog
 from coframe.concurrency.retries import RetryPolicy
@@ -22,6 +23,7 @@ RETRY_POLICY = RetryPolicy(0.05 / 1.5, 2.0, growth_factor=1.5, jitter_fraction=0
 FIRST_WARNING_DELAY_S = 5.0
 LASTING_FAILURE_S = 5.0
 WARNING_INTERVAL_S = 60.0
+RETURN_DELAY_S = 30.0  # A client that has left its nearest nodes tries them again after this long.
 
 logger = structlog.get_logger()
 
@@ -35,6 +37,8 @@ class Connection(ClientState):
         super().__init__(credentials, options)
         self._watchdog = Watchdog(self, self.should_avoid_node)
         self._node_order: list[int] = []
+        self._tiers: Tiers = ()  # Those that ``_node_order`` follows.
+        self._moved_at = 0.0
         self._warned_at = float("-inf")
         self.lasting_failure = asyncio.Event()  # Set at each retry of an operation that fails for LASTING_FAILURE_S.
         self.node_urls = tuple(credentials.identity.node_urls)
@@ -59,21 +63,29 @@ class Connection(ClientState):
         return True
 
     def select_node(self, rank: int) -> None:
-        """Move to the first usable node for ``rank``. Consecutive ranks spread evenly, also after a node fails."""
-        self._rank, node_count = rank, len(self.node_urls)
-        cycle, first = divmod(rank, node_count)
-        others = [(first + 1 + (cycle + step) % (node_count - 1)) % node_count for step in range(node_count - 1)]
-        self._node_order = [first, *others]
+        """Move to the nearest usable node. The ranks spread evenly over the nodes that are equally near."""
+        self._rank, self._tiers = rank, self._get_tiers()
+        self._node_order = order_nodes(self._tiers, rank)
         self.return_to_first_node()
+
+    def _get_tiers(self) -> Tiers:
+        tiers, node_count = self.monitor.distances.tiers, len(self.node_urls)
+        # A client that shares the monitor may know another list of nodes.
+        return tiers if sum(map(len, tiers)) == node_count else (tuple(range(node_count)),)
+
+    def _follow_distances(self) -> None:
+        is_return_due = self.node_index not in self._tiers[0] and time.monotonic() - self._moved_at >= RETURN_DELAY_S
+        if is_return_due or self._tiers != self._get_tiers():
+            self.select_node(self._rank)
 
     def return_to_first_node(self) -> None:
         """After a short outage, most sites would otherwise stay on the node that was ready first."""
-        self.node_index = self._find_usable_node(self._node_order)
+        self.node_index, self._moved_at = self._find_usable_node(self._node_order), time.monotonic()
 
     def leave_node(self, node_index: int, preferred_nodes: Sequence[int] = ()) -> None:
         """Move to the next usable node, unless a concurrent operation has already left ``node_index``."""
         if self.node_index == node_index:
-            start = self._node_order.index(node_index) + 1
+            start, self._moved_at = self._node_order.index(node_index) + 1, time.monotonic()
             candidates = (self._node_order[start:] + self._node_order[: start - 1]) or [node_index]
             self.node_index = self._find_usable_node(sorted(candidates, key=lambda index: index not in preferred_nodes))
             if self.node_index in preferred_nodes:  # The pool has divided the sites by the nodes' speeds.
@@ -99,6 +111,7 @@ class Connection(ClientState):
         errors: dict[str, RefusalError] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
+        self._follow_distances()
         while True:
             if self.should_avoid_node(self.node_index):
                 self.leave_node(self.node_index)

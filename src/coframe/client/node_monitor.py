@@ -10,10 +10,12 @@ from functools import partial
 import aiohttp
 
 from coframe.client.http_session import NETWORK_ERRORS, create_session
+from coframe.client.node_distances import NodeDistances
 from coframe.protocol.members import PoolIdentity
-from coframe.protocol.routing import AVOID_NODES_HEADER, parse_node_indices
+from coframe.protocol.routing import AVOID_NODES_HEADER, CHECKING_NODES_HEADER, parse_node_indices
 
 PROBE_TARGET = "/ready"
+DISTANCE_TARGET = "/health"  # The node answers it without any I/O.
 PROBE_REUSE_S = 0.3
 PROBE_TIMEOUT_S = 10.0
 RECOVERY_PROBE_DELAY_S = 1.0
@@ -42,6 +44,7 @@ class NodeMonitor:
         self._session: aiohttp.ClientSession | None = None
         self._nodes = [_NodeState(url) for url in identity.node_urls]
         self._node_count = len(self._nodes)
+        self.distances = NodeDistances(self._is_answering, identity.node_urls)
 
     def set_node_urls(self, urls: Sequence[str]) -> None:
         """The state of a removed node stays, for the requests that are still on it."""
@@ -49,8 +52,10 @@ class NodeMonitor:
         self._node_count = len(urls)
         for node, url in zip(self._nodes, urls, strict=False):
             node.url = url
+        self.distances.set_node_urls(urls)
 
     async def close(self) -> None:
+        await self.distances.close()
         for node in self._nodes:
             if node.next_probe is not None:
                 node.next_probe.cancel()
@@ -73,6 +78,7 @@ class NodeMonitor:
         for node_index in parse_node_indices(reply_headers.get(AVOID_NODES_HEADER, "")):
             if node_index < self._node_count:
                 self._nodes[node_index].avoided_until = time.monotonic() + ADVICE_LIFETIME_S
+        self.distances.record_checking_nodes(parse_node_indices(reply_headers.get(CHECKING_NODES_HEADER, "")))
 
     def suspect_node(self, node_index: int) -> None:
         node = self._nodes[node_index]
@@ -141,17 +147,26 @@ class NodeMonitor:
             node.probe = asyncio.create_task(self._send_probe(node_index))
         return node.probe
 
-    async def _send_probe(self, node_index: int) -> bool:
+    async def _fetch_status(self, url: str) -> int | None:
+        """Return None if no reply arrives."""
         if self._session is None:
             self._session = self._create_session()
-        node = self._nodes[node_index]
-        url = node.url + PROBE_TARGET
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(url, allow_redirects=False) as response:
-                is_ready = response.status == 200
                 self.record_advice(response.headers)
+                await response.read()  # An unread body would close the connection.
+                return response.status
         except NETWORK_ERRORS:
-            is_ready, node.unreachable_at = False, time.monotonic()
+            return None
+
+    async def _is_answering(self, node_url: str) -> bool:
+        return await self._fetch_status(node_url + DISTANCE_TARGET) == 200
+
+    async def _send_probe(self, node_index: int) -> bool:
+        node = self._nodes[node_index]
+        is_ready = (status := await self._fetch_status(node.url + PROBE_TARGET)) == 200
+        if status is None:
+            node.unreachable_at = time.monotonic()
         node.probe_ended_at, node.is_suspected = time.monotonic(), False
         if not is_ready and node_index < self._node_count:
             self.suspect_node(node_index)

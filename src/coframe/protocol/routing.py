@@ -5,6 +5,8 @@ from collections.abc import Iterable
 
 # In a reply: the slow and lost nodes. It is only advice: such a node still serves whoever calls it.
 AVOID_NODES_HEADER = "Coframe-Avoid-Nodes"
+# In a reply of a pool whose regions are far apart: the nodes of the checking regions.
+CHECKING_NODES_HEADER = "Coframe-Checking-Nodes"
 # In a refusal with status 503: a node with a short backlog.
 PREFERRED_NODE_HEADER = "Coframe-Preferred-Node"
 # In a request: whole seconds between the ``102 Processing`` replies that the node sends while the request waits for it.

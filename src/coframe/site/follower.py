@@ -16,6 +16,7 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.client.credentials import Credentials, save_node_urls
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
+from coframe.client.warm_connections import keep_connections_warm
 from coframe.client.witness import Witness
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
@@ -93,6 +94,7 @@ class PoolFollower:
         self._prefetch: tuple[BlobRef, asyncio.Task[None]] | None = None  # Of weights whose revision is not final yet.
         self._best_weights_digest: str | None = None  # Of the copy that this process has made.
         self._log_conflict: str | None = None  # The one whose evidence is saved.
+        self._warming: asyncio.Task[None] | None = None
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
 
@@ -101,12 +103,15 @@ class PoolFollower:
         if self.witness.log.head is not None:
             await asyncio.to_thread(remove_obsolete_files, self.store.directory)
         self.witness.start()
+        self._warming = asyncio.create_task(keep_connections_warm(self.pool.connection))
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
     async def close(self) -> None:
+        if self._warming is not None and self._warming.cancel():
+            await asyncio.wait([self._warming])
         await self._finish_prefetch(None)
         await self.witness.close()
         await self.pool.close()
@@ -212,6 +217,7 @@ class PoolFollower:
         """Return None if a download has outlasted the round's deadline, so that the caller polls the round again."""
         record, deadline = signed.message, time.monotonic() + status.remaining_ms / 1000
         entry = await self._load_roster_entry(record)
+        await self.pool.connection.monitor.distances.wait_for_first_pass()
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
