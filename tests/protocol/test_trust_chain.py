@@ -12,7 +12,7 @@ from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root, build_next_chain
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, merge_signatures, verify_message
-from coframe.protocol.trust import PoolOrigin, RootStatement, TrustChain, TrustRoot, UnconfirmedRootError
+from coframe.protocol.trust import Checkpoint, PoolOrigin, RootStatement, TrustChain, TrustRoot, UnconfirmedRootError
 from tests.release.vectors import GENESIS
 
 ROOT, SECOND_ROOT, THIRD_ROOT, THIEF, NEW_NODE, SHARED, *NODES = (PrivateKeys(f"{byte:02x}" * 32) for byte in range(9))
@@ -173,3 +173,18 @@ def test_only_certified_keys_and_the_root_read_a_new_data_key():
 def test_member_cannot_add_fields_to_its_signature():
     with pytest.raises(RefusalError, match="only the pool's signatures have"):
         verify_message(sign_message(GENESIS, THIEF), THIEF.public_keys.signing_key)
+
+
+def test_threshold_rises_with_a_second_certified_region_and_falls_only_with_a_removal():
+    chain = build_first_chain(ORIGIN, FIRST_ROOT, ROOT, KeySetChange({0: NODES[0].public_keys}))
+    checkpoint = Checkpoint(7, "22" * 32, None)
+    for change, expected in (
+        (KeySetChange(node_count=3), (1, UNSET)),
+        (KeySetChange({1: NODES[1].public_keys}), (2, UNSET)),
+        (KeySetChange(checkpoint=checkpoint), (2, checkpoint)),
+        (KeySetChange({1: None}), (2, checkpoint)),
+        (KeySetChange(node_count=1), (1, UNSET)),
+    ):
+        key_set = (chain := build_next_chain(chain, ROOT, change)).key_set.message
+        assert (key_set.region_threshold, key_set.checkpoint) == expected
+    assert CHAIN.key_set.message.checkpoint == Checkpoint(0, hash_message(GENESIS), None)

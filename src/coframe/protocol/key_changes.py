@@ -2,16 +2,27 @@
 
 import secrets
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
-from coframe.protocol.trust import KeySet, NodeCertificate, PoolOrigin, RevokedKey, RootStatement, TrustChain
+from coframe.protocol.trust import (
+    Checkpoint,
+    KeySet,
+    NodeCertificate,
+    PoolOrigin,
+    RevokedKey,
+    RootStatement,
+    TrustChain,
+)
 
 KEYS_PATH = "/v1/admin/keys"
 KEY_REQUESTS_PATH = "/v1/admin/keys/requests"
 FIRST_ROOT_PATH = "/v1/admin/keys/first-root"
+MAX_REGION_THRESHOLD = 2
 
 
 class KeyRequest(Message, frozen=True):
@@ -63,6 +74,7 @@ class KeySetChange:
     node_count: int | None = None  # The nodes from this index on are removed.
     api_authority: str | None = None
     api_key_pairs: Mapping[str, str] | None = None
+    checkpoint: Checkpoint | UnsetType = UNSET
     is_recovering: bool = False
 
 
@@ -86,6 +98,13 @@ def _change_nodes(previous: Sequence[NodeCertificate], change: KeySetChange) -> 
         NodeCertificate(change.regions.get(index, node.region), change.node_keys.get(index, node.keys))
         for index, node in enumerate([*previous, *added][:count])
     )
+
+
+def _compute_region_threshold(previous: KeySet | None, nodes: Sequence[NodeCertificate]) -> int:
+    """It rises once a second region has a key, and falls only with the removal of nodes, never with a revocation."""
+    certified_count = len({node.region for node in nodes if node.keys})
+    kept_count = min(previous.region_threshold if previous else 1, len({node.region for node in nodes}))
+    return min(max(certified_count, kept_count), MAX_REGION_THRESHOLD)
 
 
 def _sign_key_set(
@@ -118,6 +137,8 @@ def _sign_key_set(
         for index, node in enumerate(nodes)
         if node.keys
     }
+    threshold = _compute_region_threshold(previous, nodes)
+    checkpoint = change.checkpoint or (previous.checkpoint if previous else UNSET)
     key_set = KeySet(
         pool=pool_id,
         root_hash=hash_message(root),
@@ -128,7 +149,8 @@ def _sign_key_set(
         data_key_version=len(content.data_keys),
         sealed_secrets=sealed_secrets,
         recovery_keys=recovery_keys,
-        region_threshold=previous.region_threshold if previous else 1,
+        region_threshold=threshold,
+        checkpoint=checkpoint if threshold > 1 else UNSET,
     )
     return Signer(root_keys.signing_key).sign_message(key_set)
 
@@ -138,6 +160,8 @@ def build_first_chain(
 ) -> TrustChain:
     """``origin`` is the pool's ID if that is a key, which must then have signed ``root``."""
     pool_id = origin if isinstance(origin, str) else hash_message(origin)
+    if not isinstance(origin, str):
+        change = replace(change, checkpoint=Checkpoint(0, origin.genesis_hash, None))
     key_set = _sign_key_set(pool_id, root.message, root_keys, None, KeySetSecrets((), {}), change)
     return TrustChain(None if isinstance(origin, str) else origin, (root,), key_set)
 

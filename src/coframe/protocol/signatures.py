@@ -61,13 +61,14 @@ class Signer:
         return replace(signed, signer=self._key.public_key, trust_version=self._trust_version)
 
 
-def _get_signatures(signed: Signed[Any], default_signer: str = "") -> dict[str, str]:
+def get_signatures(signed: Signed[Any], default_signer: str = "") -> dict[str, str]:
+    """Return the unverified signatures by public key."""
     return (signed.other_signatures or {}) | {signed.signer or default_signer: signed.signature}
 
 
 def merge_signatures(items: Sequence[Signed[MessageT]]) -> Signed[MessageT]:
     """Return the message that ``Signer`` objects have signed in ``items``, with all of their signatures."""
-    signatures = {key: value for item in items for key, value in _get_signatures(item).items()}
+    signatures = {key: value for item in items for key, value in get_signatures(item).items()}
     others = {key: value for key, value in signatures.items() if key != items[0].signer}
     return replace(items[0], other_signatures=others or UNSET)
 
@@ -85,7 +86,7 @@ def list_signers(signed: Signed[Any], default_signer: str = "") -> set[str]:
 
     Releases before 0.5.0 named no signer, so their signature is verified with ``default_signer``.
     """
-    signatures, digest = _get_signatures(signed, default_signer), bytes.fromhex(hash_message(signed.message))
+    signatures, digest = get_signatures(signed, default_signer), bytes.fromhex(hash_message(signed.message))
     for public_key, signature in signatures.items():
         _check_signature(signed.message, digest, public_key, signature)
     return set(signatures)

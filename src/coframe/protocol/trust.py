@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -58,6 +59,14 @@ class RevokedKey(Message, frozen=True):
     key_set_number: PositiveCount  # The first key set without the key.
 
 
+class Checkpoint(Message, frozen=True):
+    """The history that the root vouches for, because fewer regions than ``KeySet.region_threshold`` have signed it."""
+
+    revision: Count
+    revision_hash: Digest
+    record_hash: Digest | None  # Of the newest round that had opened.
+
+
 class KeySet(HashedMessage, frozen=True):
     """Signed by the newest root. Each key set replaces the previous one."""
 
@@ -74,6 +83,7 @@ class KeySet(HashedMessage, frozen=True):
     # Keys that were replaced while the pool recovered. They signed the log that the sites hold.
     recovery_keys: tuple[Digest, ...] = ()
     region_threshold: PositiveCount = 1  # The ``region_count`` that a decision of the pool needs.
+    checkpoint: Checkpoint | UnsetType = UNSET  # UNSET at a threshold of 1, and in the key set that raises it.
     version: Literal[5] = 5
 
     def get_node_keys(self, node_index: int) -> PublicKeys | None:
@@ -163,6 +173,15 @@ class TrustRoot:
     @property
     def trust_version(self) -> TrustVersion:
         return self.chain.trust_version if self.chain else (0, 0)
+
+    @property
+    def region_threshold(self) -> int:
+        return self.chain.key_set.message.region_threshold if self.chain else 1
+
+    def get_region(self, node_index: int) -> str:
+        """Return the empty string for a node that the key set does not list."""
+        nodes = self.chain.key_set.message.nodes if self.chain else ()
+        return nodes[node_index].region if node_index < len(nodes) else ""
 
     def adopt_chain(self, chain: TrustChain | None) -> "TrustRoot":
         """Return the trust root with ``chain``, or this one if ``chain`` is not newer."""

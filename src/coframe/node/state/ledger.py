@@ -6,7 +6,7 @@ rounds and slots only advance, and settings and members have a generation.
 """
 
 from collections.abc import AsyncIterator, Iterable, Sequence
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 from msgspec import UNSET, UnsetType, field
 from msgspec.structs import replace
@@ -44,7 +44,7 @@ from coframe.protocol.rounds import (
     Submission,
     Verdict,
 )
-from coframe.protocol.signatures import Signed
+from coframe.protocol.signatures import Signature, Signed, get_signatures
 from coframe.storage.metadata import MetadataStore, ValuePrefix
 
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
@@ -96,6 +96,15 @@ class RoundState(Message, frozen=True):
     result: RoundResult | None = None  # Of the newest round that has ended.
     version: Literal[1] = 1
     abort: Refusal | UnsetType = UNSET  # Once it is set, the round can only end with this skip.
+    # By the hash of ``head``, ``record`` or ``result``, and by key: the signatures of the nodes that computed it.
+    signatures: dict[Digest, dict[Digest, Signature]] | UnsetType = UNSET
+
+    def with_signatures(self, signed: Iterable[Signed[Any] | None]) -> "RoundState":
+        """Add the signatures in ``signed``, and drop those of messages that this state does not have."""
+        added = {hash_message(item.message): get_signatures(item) for item in signed if item is not None}
+        digests = {hash_message(message) for message in (self.head, self.record, self.result) if message is not None}
+        kept = {digest: value for digest, value in ((self.signatures or {}) | added).items() if digest in digests}
+        return replace(self, signatures=kept or UNSET)
 
     @property
     def round_number(self) -> int:
@@ -269,10 +278,18 @@ class Ledger:
         return closed if await self._metadata.transact(expected, puts) else None
 
     async def end_round(
-        self, state: RoundState, result: RoundResult, revision: Revision | None, carryover: RoundCarryover
+        self,
+        state: RoundState,
+        result: RoundResult,
+        revision: Revision | None,
+        carryover: RoundCarryover,
+        signed: Iterable[Signed[Any] | None] = (),
     ) -> RoundState | None:
-        """Create the revision, if there is one, record the result and delete the slots, all atomically."""
-        ended = replace(state, phase="ended", head=revision or state.head, result=result)
+        """Create the revision, if there is one, record the result and delete the slots, all atomically.
+
+        ``signed`` has ``result`` and ``revision`` with the signatures of the nodes that computed them.
+        """
+        ended = replace(state, phase="ended", head=revision or state.head, result=result).with_signatures(signed)
         expected: dict[str, Message | None] = {STATE_KEY: state}
         puts: dict[str, Message] = {
             STATE_KEY: ended,
