@@ -30,10 +30,16 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.workers.core_worker import CoreWorker
+from coframe.protocol import key_changes
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root, get_default_region
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.signatures import SigningKey
+from coframe.protocol.rounds import ZERO_DIGEST
+from coframe.protocol.sealing import PrivateKeys
+from coframe.protocol.signatures import Signer, SigningKey
+from coframe.protocol.trust import PoolOrigin, TrustRoot
 from coframe.simulation.genesis import create_open_config
 from tests.deterministic.blobs import SimulatedBlobStore, SimulatedDisks
 from tests.deterministic.control import Listeners, SimulatedControlClient, listen_for_control
@@ -52,6 +58,28 @@ RESTART_DELAY_S = 0.5
 @cache
 def get_key(name: str) -> SigningKey:
     return SigningKey(name.encode().ljust(32))
+
+
+@cache
+def _get_private_keys(name: str) -> PrivateKeys:
+    return PrivateKeys(get_key(name).seed.hex())
+
+
+def get_signer(name: str) -> Signer:
+    """``name`` is "root", or "node" and a node's index."""
+    return Signer(get_key(name))
+
+
+@cache
+def _get_trust_root(regions: tuple[str, ...]) -> TrustRoot:
+    """The data key is fixed, so that a seed gives the same run in every process."""
+    root_keys = _get_private_keys("root")
+    root = build_first_root(root_keys)
+    origin = PoolOrigin(hash_message(root.message), ZERO_DIGEST, ())
+    node_keys = {index: _get_private_keys(f"node{index}").public_keys for index in range(len(regions))}
+    with replace_attributes([(key_changes, "secrets", SimpleNamespace(token_hex=lambda size: "ab" * size))]):
+        chain = build_first_chain(origin, root, root_keys, KeySetChange(node_keys, dict(enumerate(regions))))
+    return TrustRoot.from_confirmed_chain(chain.pool_id, chain)
 
 
 @cache
@@ -100,7 +128,11 @@ class SimulatedPool:
             node_index=0, nodes=addresses, tls=False, evaluator_thread_count=scenario.evaluator_thread_count
         )
         urls = tuple(map(self._settings.get_api_url, range(scenario.node_count)))
-        self.identity = PoolIdentity(get_key("pool").public_key, urls, None)
+        self.trust_root = _get_trust_root(scenario.regions or tuple(map(get_default_region, range(len(urls)))))
+        self.node_keys = [NodeKeys(None, self.trust_root.pool_id) for _ in urls]  # Shared by a node's processes.
+        for index, keys in enumerate(self.node_keys):
+            keys.adopt_keys(self.trust_root, _get_private_keys(f"node{index}"))
+        self.identity = PoolIdentity(self.trust_root.pool_id, urls, None)
         self.administrator = Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
         config = replace(_get_config(scenario.format_version), rounds=scenario.policy)
         self.genesis, blobs = build_genesis(PoolDefinition(config, b"assets", np.zeros(WEIGHT_COUNT, np.int32)))
@@ -109,7 +141,7 @@ class SimulatedPool:
                 self.disks.store_blob(host, blob, data)
 
     async def found_pool(self, site_names: Iterable[str], last_round: int | None) -> None:
-        ledger = Ledger(SimulatedMetadataStore(self.etcd, 0), NodeKeys(get_key("pool")))
+        ledger = Ledger(SimulatedMetadataStore(self.etcd, 0), self.node_keys[0])
         await ledger.initialize(self.genesis, self.administrator, last_round)
         await ledger.swap_members([(None, Member(name, public_key=get_key(name).public_key)) for name in site_names])
         for host in self.world.nodes:
@@ -138,7 +170,7 @@ class SimulatedPool:
             genesis=self.genesis,
             administrator=self.administrator,
             initial_last_round=0,
-            keys=NodeKeys(get_key("pool")),
+            keys=self.node_keys[node_index],
             key_store=None,
             peer_token="",
             api_ssl_context=None,

@@ -99,6 +99,7 @@ class Scenario:
     faults: tuple[Fault, ...]
     max_training_s: float = 0.5
     evaluator_thread_count: int = 2
+    regions: tuple[str, ...] = ()  # By node index. By default each node is its own region.
 
 
 def get_profile(seed: int) -> str:

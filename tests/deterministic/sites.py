@@ -74,7 +74,9 @@ def create_client(pool: SimulatedPool, name: str) -> PoolClient:
         pool.world.record_event("request_ended", to=exchange.node_index, target=target, error=exchange.error)
 
     options = ClientOptions(retry_timeout_s=None, observer=record_exchange)
-    client = PoolClient(Credentials(pool.identity, name, get_key(name)), options)
+    credentials = Credentials(pool.identity, name, get_key(name))
+    credentials.trust_store.trust_root = pool.trust_root
+    client = PoolClient(credentials, options)
     client.connection.select_node(pool.world.random.randrange(100))
     return client
 

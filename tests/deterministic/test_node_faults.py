@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from coframe.concurrency.timing import REPORT_LIFETIME_S
 from coframe.node.api.admission import MAX_DISTINCT_ANSWER_COUNT, _SiteState
 from coframe.node.api.slots import SlotTransitions
-from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds import director, reducer
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.publisher import Publisher
@@ -150,7 +149,7 @@ def test_schedules_find_the_reverted_fix(name):
 async def enroll_absent_site(pool: SimulatedPool) -> None:
     """It sends nothing, so each round stays open until its deadline."""
     member = Member("absent", public_key=get_key("absent").public_key)
-    await Ledger(SimulatedMetadataStore(pool.etcd, 0), NodeKeys(get_key("pool"))).swap_members([(None, member)])
+    await Ledger(SimulatedMetadataStore(pool.etcd, 0), pool.node_keys[0]).swap_members([(None, member)])
 
 
 def measure_deadline_shift_after_restart(seed: int) -> float:

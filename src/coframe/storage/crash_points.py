@@ -3,6 +3,7 @@
 They do nothing unless the environment variable ``COFRAME_CRASH_POINT_DIRECTORY`` is set. To arm a point, create an
 empty file with the point's name in that directory. The first process to reach the point renames the file to
 ``NAME.reached.PID``, where PID is its own id, and stops itself with SIGSTOP. The test then kills or resumes the node.
+A file with the name of an ``InjectedFault`` makes the node compute wrongly for as long as it exists.
 """
 
 import os
@@ -34,6 +35,15 @@ class CrashPoint(StrEnum):
     AFTER_REVISION_STORED = "after_revision_stored"
     AFTER_REPORT_STORED = "after_report_stored"
     AFTER_ROUND_ENDED = "after_round_ended"
+
+
+class InjectedFault(StrEnum):
+    WRONG_VERDICTS = "wrong_verdicts"
+    WRONG_SUM = "wrong_sum"
+
+
+def is_fault_injected(fault: InjectedFault) -> bool:
+    return _DIRECTORY is not None and Path(_DIRECTORY, fault).exists()
 
 
 def reach_crash_point(point: StrEnum) -> None:

@@ -18,7 +18,7 @@ from coframe.protocol.recovery import DISCONTINUITY_PATH
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import PROCESS, Process
-from tests.deterministic.nodes import SimulatedPool, get_key
+from tests.deterministic.nodes import SimulatedPool, get_key, get_signer
 from tests.deterministic.recovery.checker import RecoveryChecker
 from tests.deterministic.recovery.disks import Snapshot, change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import Absence, Moment, Outage, RecoveryScenario
@@ -195,7 +195,7 @@ class RecoverySchedule:
             discontinuity = await client.request("GET", DISCONTINUITY_PATH, Discontinuity)
             epoch = replace(discontinuity.epoch, nonce=self._world.random.randbytes(32).hex())
             with suppress(RefusalError):
-                signed = get_key("pool").sign_message(replace(discontinuity, epoch=epoch))
+                signed = get_signer("root").sign_message(replace(discontinuity, epoch=epoch))
                 await client.request("POST", DISCONTINUITY_PATH, object, signed)
             await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S)
 

@@ -17,6 +17,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
+from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import NodeProgress, Peers
@@ -43,6 +44,7 @@ class ActiveRound:
     timer: RoundTimer
     table: SlotTable
     accumulator: Accumulator
+    checkers: CheckerSelection
 
 
 def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
@@ -80,6 +82,7 @@ class RoundFollower:
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()
+        self.checkers = CheckerSelection(runtime.keys, runtime.metadata, view, peers)
         self.active: ActiveRound | None = None
 
     async def wait_for_round(self, round_number: int) -> ActiveRound:
@@ -151,6 +154,7 @@ class RoundFollower:
                 evaluator.list_failed_participants(),
                 int(1000 * active.timer.stall_s),
                 int(1000 * active.timer.get_upload_credit(active.clock.get_time())),
+                self.checkers.get_held_nodes(active.record.round_number),
             )
             await asyncio.sleep(TICK_S)
 
@@ -170,9 +174,11 @@ class RoundFollower:
 
         def record_slot(slot: Slot) -> None:
             timer.record_slot(slot, clock.get_time())
+            if slot.is_saved:
+                self.checkers.hold_selection(round_number)
             if slot.is_pending:
                 clock.record_stored_submission()
 
         table = SlotTable(self._ledger, round_number, len(roster.public_keys), record_slot, self._notify)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads)
-        return ActiveRound(record, context.config, clock, timer, table, accumulator)
+        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers)

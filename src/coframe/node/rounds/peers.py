@@ -49,6 +49,7 @@ class NodeProgress(Message, frozen=True):
     failed_participants: tuple[str, ...] = ()  # It cannot evaluate their deltas.
     stall_ms: Count = 0  # ``RoundTimer.stall_s``.
     upload_credit_ms: Count = 0  # ``RoundTimer.get_upload_credit``.
+    checking_nodes: tuple[int, ...] = ()  # ``CheckerSelection.get_held_nodes``.
 
 
 class Heartbeat(Message, frozen=True):

@@ -120,6 +120,7 @@ class CoreWorker:
             self.peers.run(),
             self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
             self.peers.share_health_view(self._runtime.blobs.peers.health.adopt_view),
+            self._follower.checkers.run(),
             self._log_driver.run(),
             self._opener.run(),
             maintain_cluster_version(self._runtime.metadata, settings.node_index, settings.node_count),

@@ -1,0 +1,170 @@
+"""Selects the regions that check a round, and the node of each that evaluates a delta.
+
+The selection only divides the work. Safety rests on the signatures of two regions, whichever they are.
+"""
+
+import asyncio
+from collections.abc import Collection, Mapping, Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+import structlog
+from xxhash import xxh3_64_intdigest
+
+from coframe.concurrency.tasks import Notifier, run_until_first, start_task
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.rounds.peers import Peers
+from coframe.node.state.ledger import Slot
+from coframe.node.state.round_view import RoundView
+from coframe.node.state.wrong_results import record_wrong_result, watch_wrong_results
+from coframe.protocol.errors import RefusalError
+from coframe.protocol.wrong_results import WrongResult
+from coframe.storage.metadata import MetadataStore
+
+MAX_REPORT_ATTEMPT_COUNT = 16
+
+RegionNodes = dict[str, tuple[int, ...]]
+
+logger = structlog.get_logger()
+
+
+class Fitness(IntEnum):
+    """A region uses only its nodes with the lowest value."""
+
+    WORKING = 0
+    SLOW = 1
+    WRONG = 2
+
+
+class Candidate(NamedTuple):
+    region: str
+    fitness: Fitness = Fitness.WORKING
+
+
+def rank_regions(candidates: Mapping[int, Candidate], current_nodes: Collection[int] = ()) -> RegionNodes:
+    """Return the nodes to use in each region, in order of preference. ``candidates`` is by node index.
+
+    A change of nodes makes some of them rebuild their sums, so ``current_nodes`` stay unless others are fitter.
+    """
+    ranked = []
+    for region in {candidate.region for candidate in candidates.values()}:
+        keys = {
+            index: (candidate.fitness, index not in current_nodes)
+            for index, candidate in sorted(candidates.items())
+            if candidate.region == region
+        }
+        best_key = min(keys.values())
+        nodes = tuple(index for index, key in keys.items() if key == best_key)
+        ranked.append((best_key, -len(nodes), nodes, region))
+    return {region: nodes for *_, nodes, region in sorted(ranked)}
+
+
+def select_evaluator(slot: Slot, node_indices: Sequence[int]) -> int:
+    """Return the node, of one region's ``node_indices``, that evaluates the slot's delta and adds it to its sum.
+
+    The node that received the payload has a whole copy. Rendezvous hashing moves only a lost node's deltas.
+    """
+    if slot.node_index is not None and slot.node_index in node_indices:
+        return slot.node_index
+    return max(node_indices, key=lambda index: xxh3_64_intdigest(slot.participant.encode(), index))
+
+
+class CheckerSelection:
+    """One node's current selection. Once a round has a saved delta, all nodes follow the first one's selection."""
+
+    def __init__(self, keys: NodeKeys, metadata: MetadataStore, view: RoundView, peers: Peers) -> None:
+        self._keys, self._metadata, self._view, self._peers = keys, metadata, view, peers
+        self._wrong_results: dict[int, WrongResult] = {}  # By node index.
+        self._reported_rounds: dict[int, int] = {}  # By node index.
+        self._started_round_number = 0
+        self._held: tuple[int, tuple[int, ...]] = 0, ()  # A round number, and its checking nodes.
+        self.ranked_regions: RegionNodes = {}  # Of all available nodes. The first ``region_count`` regions check.
+        self.regions: RegionNodes = {}
+        self.nodes: tuple[int, ...] = ()
+        self.changes = Notifier()
+
+    @property
+    def region_count(self) -> int:
+        """The number of regions whose results must agree."""
+        chain = self._keys.trust_root.chain
+        return chain.key_set.message.region_threshold if chain else 1
+
+    def get_region(self, node_index: int) -> str:
+        """If one region's result suffices, all nodes share the work as if they were in one region."""
+        if (chain := self._keys.trust_root.chain) is None or self.region_count == 1:
+            return ""
+        certificates = chain.key_set.message.nodes
+        return certificates[node_index].region if node_index < len(certificates) else ""
+
+    def list_evaluators(self, slot: Slot) -> list[int]:
+        """Return the slot's node in each checking region."""
+        return [select_evaluator(slot, nodes) for nodes in self.regions.values()]
+
+    def get_held_nodes(self, round_number: int) -> tuple[int, ...]:
+        """Return what this node's heartbeat tells the others to follow."""
+        return self._held[1] if self._held[0] == round_number else ()
+
+    def hold_selection(self, round_number: int) -> None:
+        """The round has a saved delta."""
+        self._started_round_number = round_number
+
+    def report_wrong_result(self, result: WrongResult) -> None:
+        """Store ``result`` in the background, also after its round has ended."""
+        if self._reported_rounds.get(result.node_index, 0) < result.round_number:
+            self._reported_rounds[result.node_index] = result.round_number
+            logger.error("wrong_result", wrong_node=result.node_index, round=result.round_number, cause=result.message)
+            start_task(self._store_wrong_result(result))
+
+    async def _store_wrong_result(self, result: WrongResult) -> None:
+        for _ in range(MAX_REPORT_ATTEMPT_COUNT):
+            try:
+                await record_wrong_result(self._metadata, result)
+                return
+            except RefusalError:
+                await asyncio.sleep(FAILURE_TIMEOUT_S)
+
+    async def run(self) -> None:
+        await run_until_first(self._follow_wrong_results(), self._follow_peers())
+
+    async def _follow_wrong_results(self) -> None:
+        async for results in watch_wrong_results(self._metadata):
+            self._wrong_results |= {result.node_index: result for result in results}
+            self._update_selection()
+
+    async def _follow_peers(self) -> None:
+        while True:
+            self._update_selection()
+            await self._peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+
+    def _get_fitness(self, node_index: int, is_working: bool) -> Fitness:
+        if (result := self._wrong_results.get(node_index)) and result.is_recent(self._view.state.round_number):
+            return Fitness.WRONG
+        return Fitness.WORKING if is_working else Fitness.SLOW
+
+    def _update_selection(self) -> None:
+        available, working = self._peers.get_available_nodes(), self._peers.get_working_nodes()
+        if self._peers.node_index not in available:
+            return  # Its view of the other nodes says nothing about them.
+        state = self._view.state
+        is_held = state.phase != "ended" and state.round_number == self._started_round_number
+        selections = (
+            self.get_held_nodes(state.round_number) if index == self._peers.node_index else item.progress.checking_nodes
+            for index, item in working.items()
+            if is_held and item.progress.round_number == state.round_number
+        )
+        candidates = {
+            index: Candidate(self.get_region(index), self._get_fitness(index, index in working))
+            for index, heartbeat in available.items()
+            if heartbeat.has_certified_key or self.region_count == 1
+        }
+        ranked = rank_regions(candidates, next(filter(None, selections), ()))
+        regions = dict(list(ranked.items())[: self.region_count])
+        nodes = tuple(sorted(index for indices in regions.values() for index in indices))
+        if is_held:
+            self._held = state.round_number, nodes
+        if nodes != self.nodes:
+            logger.info("checking_nodes_selected", nodes=nodes)
+        if (nodes, ranked) != (self.nodes, self.ranked_regions):
+            self.ranked_regions, self.regions, self.nodes = ranked, regions, nodes
+            self.changes.notify()

@@ -1,0 +1,41 @@
+"""The choice of the checking regions, and of the node that evaluates a delta."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from coframe.node.rounds.checking_regions import Candidate, Fitness, rank_regions, select_evaluator
+
+REGIONS = {0: "c", 1: "a", 2: "a", 3: "b", 4: "b"}
+
+
+def list_ranked_nodes(fitness: dict[int, Fitness | None], current_nodes=()) -> list[tuple[int, ...]]:
+    """A fitness of None stands for a lost node."""
+    levels = dict.fromkeys(REGIONS, Fitness.WORKING) | fitness
+    candidates = {index: Candidate(REGIONS[index], level) for index, level in levels.items() if level is not None}
+    return list(rank_regions(candidates, current_nodes).values())
+
+
+@pytest.mark.parametrize(
+    ("fitness", "current_nodes", "expected"),
+    [
+        ({}, (), [(1, 2), (3, 4), (0,)]),
+        ({1: None, 2: None}, (1, 2, 3, 4), [(3, 4), (0,)]),
+        ({}, (0, 3, 4), [(3, 4), (0,), (1, 2)]),  # A region that returns does not replace its substitute.
+        ({1: Fitness.SLOW}, (1, 2, 3, 4), [(3, 4), (2,), (0,)]),
+        ({}, (2, 3, 4), [(3, 4), (2,), (0,)]),
+        ({1: Fitness.WRONG, 2: Fitness.WRONG}, (1, 2, 3, 4), [(3, 4), (0,), (1, 2)]),
+        ({0: Fitness.SLOW, 1: Fitness.WRONG, 2: None}, (1, 3, 4), [(3, 4), (0,), (1,)]),
+    ],
+)
+def test_regions_are_ranked_by_fitness_then_by_their_work_so_far_then_by_size(fitness, current_nodes, expected):
+    assert list_ranked_nodes(fitness, current_nodes) == expected
+
+
+def test_deltas_are_spread_evenly_and_only_those_of_a_lost_node_move():
+    slots = [SimpleNamespace(participant=f"site-{index}", node_index=6) for index in range(900)]
+    before, after = ([select_evaluator(slot, nodes) for slot in slots] for nodes in ((0, 1, 2), (0, 2)))
+    assert all(260 < count < 340 for count in Counter(before).values())
+    assert all(first in (1, second) for first, second in zip(before, after, strict=True))
+    assert {select_evaluator(slot, (5, 6)) for slot in slots} == {6}
