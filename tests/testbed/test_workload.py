@@ -19,10 +19,14 @@ from coframe.testbed.workload import (
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 RUN_TABLE = "[run]\nparticipant_count = 4\nround_count = 2\n"
+REGION_TABLE = '[pool]\nregions = ["a", "a", "b"]\n'
+LINK_TABLE = '[[link]]\nbetween = ["a", "b"]\n'
 FAULT_TABLE = '[[fault]]\nround = 1\ntrigger = "time_s"\nvalue = 1\n'
 
 
-@pytest.mark.parametrize("path", sorted(ROOT_DIRECTORY.glob("benchmarks/workloads/*.toml")), ids=lambda path: path.name)
+@pytest.mark.parametrize(
+    "path", sorted(ROOT_DIRECTORY.glob("benchmarks/workloads/**/*.toml")), ids=lambda path: path.name
+)
 def test_benchmark_workload_is_valid(path: Path) -> None:
     assert load_workload(path).run.participant_count > 0
 
@@ -54,6 +58,13 @@ def test_documented_workload_is_valid(tmp_path: Path, page: str) -> None:
         (FAULT_TABLE.replace("round = 1", "round = 3"), "round is 3, but round_count is 2"),
         (FAULT_TABLE + "target = 3", "target is 3, expected 0 to 2"),
         (FAULT_TABLE + 'target = "primary"', "target is 'primary'"),
+        ('[pool]\nregions = ["a", "b"]', "regions has 2 names, expected one for each of 3 nodes"),
+        (REGION_TABLE + '[[link]]\nbetween = ["a", "c"]', "expected two of: a, b"),
+        (REGION_TABLE + '[[link]]\nbetween = ["a", "a"]', "expected two of: a, b"),
+        (REGION_TABLE + LINK_TABLE + LINK_TABLE, "repeats the link between a and b"),
+        (REGION_TABLE + FAULT_TABLE + 'target = "region:c"', "the regions are: a, b"),
+        (REGION_TABLE + FAULT_TABLE + 'target = "region:a"\naction = "wipe_disk"', "to 2 nodes; expected a minority"),
+        (REGION_TABLE + LINK_TABLE + "loss_percent = 1\n" + FAULT_TABLE + 'action = "partition"', "of a region"),
         (FAULT_TABLE + 'target = "all"\naction = "wipe_disk"', "expected a minority"),
         ('[[fault]]\nround = 1\ntrigger = "upload_fraction"\nvalue = 50', "expected a number from 0 to 1"),
         ('[[fault]]\nround = 1\ntrigger = "crash_point"\nvalue = "after_slot"', "did you mean 'after_slot_saved'"),

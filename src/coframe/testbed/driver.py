@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import time
 from collections.abc import Coroutine
-from typing import Any, BinaryIO, TypeVar
+from typing import Any, BinaryIO, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -40,6 +40,14 @@ STALL_TIMEOUT_S = 300.0
 T = TypeVar("T")
 
 
+class _Usage(NamedTuple):
+    cpu_time_s: float = 0.0
+    cross_region_bytes: int = 0
+
+
+NO_USAGE = _Usage()
+
+
 class Simulation:
     """``runner.open_simulation`` creates it. Between rounds, a caller may use ``client`` as the administrator."""
 
@@ -67,7 +75,7 @@ class Simulation:
         self._history_file = history_file
         self._tasks = tasks
         self._schedule: asyncio.Task[None] | None = None
-        self._scheduled_results: asyncio.Queue[tuple[RoundResult, float]] = asyncio.Queue()
+        self._scheduled_results: asyncio.Queue[tuple[RoundResult, _Usage]] = asyncio.Queue()
         self._cache = PoolCache()
         self._held_out_episodes: Episodes | None = None
 
@@ -101,7 +109,7 @@ class Simulation:
                 await self._injector.wait_for_recovery()
             await self._injector.schedule_round(number)
         counters = [stage.format_key(number) for stage in (Stage.PREPARED, Stage.ANSWERED, Stage.HELD)]
-        result, cpu_time_s = await self._supervise_stage(f"round {number}", counters, self._complete_round(number))
+        result, usage = await self._supervise_stage(f"round {number}", counters, self._complete_round(number))
         self.flush_history()
 
         report = await self.client.download_message(result.report, RoundReport)
@@ -109,7 +117,8 @@ class Simulation:
         summary = summarize_round(self.observations, result, report, len(roster.public_keys))
         if self.pool is not None:
             self.pool.ended_reports.append(report)
-            summary.coordinator_cpu_s = round(cpu_time_s, 2)
+            summary.coordinator_cpu_s = round(usage.cpu_time_s, 2)
+            summary.cross_region_bytes = usage.cross_region_bytes if self.workload.links else None
             summary.coordinator_rss_bytes = self.pool.monitor.rss_bytes
             summary.coordinator_open_file_count = self.pool.monitor.count_open_files()
             summary.metadata_bytes = self.pool.measure_metadata_bytes()
@@ -153,28 +162,33 @@ class Simulation:
         self._history_file.flush()
         self.observations.add_events(decode_events(lines))
 
-    async def _complete_round(self, number: int) -> tuple[RoundResult, float]:
-        """Return the round's result and the nodes' CPU time."""
+    async def _complete_round(self, number: int) -> tuple[RoundResult, _Usage]:
+        """Return the round's result and what it has used."""
         if self._schedule is not None:
             await self._wait_for_sites(Stage.FINISHED.format_key(number))
             return await self._scheduled_results.get()
-        initial_cpu_time_s = self._get_cpu_time()
+        initial_usage = await self._measure_usage()
         result = await self._drive_round(number, last_number=number)
         await self._wait_for_sites(Stage.FINISHED.format_key(number))
-        return result, self._get_cpu_time() - initial_cpu_time_s
+        return result, await self._measure_usage(initial_usage)
 
     async def _follow_schedule(self) -> None:
-        """The nodes open the rounds. A round's CPU time counts from the previous round's end to its own."""
+        """The nodes open the rounds. A round's usage counts from the previous round's end to its own."""
         round_count = self.workload.run.round_count
         for number in range(1, round_count + 1):
-            initial_cpu_time_s = self._get_cpu_time()
+            initial_usage = await self._measure_usage()
             if self._injector is not None:
                 await self._injector.schedule_round(number)
             result = await self._drive_round(number, last_number=round_count if number == 1 else None)
-            self._scheduled_results.put_nowait((result, self._get_cpu_time() - initial_cpu_time_s))
+            self._scheduled_results.put_nowait((result, await self._measure_usage(initial_usage)))
 
-    def _get_cpu_time(self) -> float:
-        return 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
+    async def _measure_usage(self, initial: _Usage = NO_USAGE) -> _Usage:
+        if self.pool is None:
+            return NO_USAGE
+        return _Usage(
+            self.pool.monitor.get_cpu_time() - initial.cpu_time_s,
+            await self.pool.network.count_bytes() - initial.cross_region_bytes,
+        )
 
     async def _drive_round(self, number: int, last_number: int | None) -> RoundResult:
         """Let the rounds up to ``last_number`` open, and follow round ``number`` to its result."""

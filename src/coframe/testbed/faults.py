@@ -67,7 +67,9 @@ class FaultInjector:
         self._opened_round_count = number
         for index, fault in enumerate(self._workload.fault):
             if fault.action is Action.RESTORE_OLD_DISK and max(1, fault.round - 1) == number:
-                await self._create_snapshot(index)
+                self._snapshot_nodes[index] = await self._select_nodes(index)
+                for node_index in self._snapshot_nodes[index]:
+                    await self._create_snapshot(index, node_index)
         for index, fault in enumerate(self._workload.fault):
             if fault.round == number:
                 armed_nodes = await self._arm_crash_point(index) if fault.trigger is Trigger.CRASH_POINT else []
@@ -91,7 +93,7 @@ class FaultInjector:
             if (reached := await self._wait_for_crash_point(fault, armed_nodes)) is None:
                 self._record_phase(index, "not_triggered", armed_nodes)
                 return
-            stopped_process, nodes = reached[1], armed_nodes if fault.target == "all" else [reached[0]]
+            stopped_process, nodes = reached[1], armed_nodes if fault.target == "all" or fault.region else [reached[0]]
         else:
             await self._wait_for_trigger(fault)
         async with contextlib.AsyncExitStack() as stack:
@@ -130,6 +132,8 @@ class FaultInjector:
             )
 
     async def _select_nodes(self, index: int) -> list[int]:
+        if (region := self._workload.fault[index].region) is not None:
+            return self._workload.pool.list_region_nodes(region)
         target = self._workload.fault[index].target
         all_nodes = list(range(len(self._pool.nodes)))
         live_nodes = [node_index for node_index in all_nodes if not self._node_locks[node_index].locked()] or all_nodes
@@ -178,7 +182,7 @@ class FaultInjector:
             if fault.action is not Action.KILL:
                 await asyncio.to_thread(shutil.rmtree, node.data_directory)
             if fault.action is Action.RESTORE_OLD_DISK:
-                self._get_snapshot_directory(index).rename(node.data_directory)
+                self._get_snapshot_directory(index, node_index).rename(node.data_directory)
             await asyncio.sleep(fault.duration_s)
             self._pool.start_node(node_index)
             return
@@ -194,11 +198,10 @@ class FaultInjector:
                 remaining_s -= FLAP_PERIOD_S
         with contextlib.ExitStack() as stack:
             if fault.action is Action.PARTITION:
-                self._pool.relays.isolate_node(node_index)
-                stack.callback(self._pool.relays.reconnect_node, node_index)
+                side = [node_index] if fault.region is None else self._workload.pool.list_region_nodes(fault.region)
+                stack.enter_context(self._pool.network.partition_nodes(side))
             elif fault.action is Action.SLOW_LINK:
-                self._pool.relays.limit_link(node_index, fault.rate_mb_s)
-                stack.callback(self._pool.relays.limit_link, node_index, None)
+                stack.enter_context(self._pool.network.limit_node_rate(node_index, fault.rate_mb_s or 0))
             elif fault.action is Action.SLOW_DISK:
                 set_disk_rate(self._pool.get_disk_rate_path(node_index), fault.rate_mb_s)
                 stack.callback(set_disk_rate, self._pool.get_disk_rate_path(node_index), None)
@@ -207,7 +210,8 @@ class FaultInjector:
                 stack.callback(self._limit_file_size, node_index, resource.RLIM_INFINITY)
             else:
                 generator = create_generator(self._workload.seed, "corruption", index)
-                self._corrupt_inodes = await asyncio.to_thread(corrupt_pieces, node, generator)
+                inodes = await asyncio.to_thread(corrupt_pieces, node, generator)
+                self._corrupt_inodes |= inodes
             if stopped_process is not None:
                 await _resume_process(stopped_process)
             await asyncio.sleep(0 if fault.action is Action.CORRUPT_BLOB else fault.duration_s)
@@ -223,6 +227,7 @@ class FaultInjector:
     @contextlib.asynccontextmanager
     async def _wait_for_repair(self, nodes: list[int]) -> AsyncIterator[None]:
         """On exit, wait until ``nodes`` have caught up and the pool has repaired what they lost."""
+        self._corrupt_inodes = {}
         yield
         ended_at_ms = get_unix_time_ms()
         # Only the report of the open round tells which of its blobs were acknowledged.
@@ -253,17 +258,16 @@ class FaultInjector:
             return [*corrupt_paths, *list_repairing_directories(self._pool.nodes, ended_at_ms)]
         return [*corrupt_paths, *list_unrepaired_blobs(self._pool.nodes, blobs)]
 
-    def _get_snapshot_directory(self, index: int) -> Path:
-        return self._pool.directory / f"snapshot-{index}"
+    def _get_snapshot_directory(self, index: int, node_index: int) -> Path:
+        return self._pool.directory / f"snapshot-{index}-{node_index}"
 
-    async def _create_snapshot(self, index: int) -> None:
-        self._snapshot_nodes[index] = [node_index] = await self._select_nodes(index)
+    async def _create_snapshot(self, index: int, node_index: int) -> None:
         async with self._node_locks[node_index]:
             await self._pool.cluster.wait_until_ready([node_index], timeout_s=RECOVERY_TIMEOUT_S)
             self._pool.cluster.pause_node(node_index)
             try:
                 await asyncio.to_thread(
-                    copy_data_directory, self._pool.nodes[node_index], self._get_snapshot_directory(index)
+                    copy_data_directory, self._pool.nodes[node_index], self._get_snapshot_directory(index, node_index)
                 )
             finally:
                 self._pool.cluster.resume_node(node_index)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import shutil
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -24,36 +24,32 @@ from coframe.simulation.genesis import create_pool_definition, get_cache_directo
 from coframe.storage.blobs import get_submission_directory
 from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE
 from coframe.testbed import slow_disk
+from coframe.testbed.network.controller import EmulatedNetwork
+from coframe.testbed.network.links import Endpoint
 from coframe.testbed.progress import ProgressCallback, StageProgress
-from coframe.testbed.relay import NodeRelays, get_private_host
 from coframe.testbed.resource_monitor import ResourceMonitor, measure_directory_size
 from coframe.testbed.workload import Action, Trigger, Workload
 
-RELAYED_ACTIONS = Action.PARTITION, Action.SLOW_LINK
 MAX_WORKER_EXIT_COUNT = 3
 LOG_POLL_INTERVAL_S = 1.0
 
 
-def _has_action(workload: Workload, *actions: Action) -> bool:
-    return any(fault.action in actions for fault in workload.fault)
-
-
 def create_workload_pool(
-    workload: Workload, directory: Path, on_progress: ProgressCallback, addresses: Sequence[NodeAddress] | None = None
+    workload: Workload,
+    directory: Path,
+    on_progress: ProgressCallback,
+    addresses: Sequence[NodeAddress] | None = None,
+    adjust_options: Callable[[NodeOptions, int], NodeOptions] = lambda options, _: options,
 ) -> None:
     """Write the directories of a pool that has the workload's settings and opens no round yet."""
     spec = workload.pool
     if addresses is not None and len(addresses) != spec.node_count:
         raise CoframeError(f"{len(addresses)} node addresses were given, but pool.node_count is {spec.node_count}")
     common_options = convert_config(spec.node, NodeOptions, "pool.node")
-    if _has_action(workload, Action.CORRUPT_BLOB):
+    if workload.has_action(Action.CORRUPT_BLOB):
         # The run waits for the scrubber, whose default interval is an hour.
         common_options = replace(common_options, storage=replace(common_options.storage, scrub_interval_s=1))
-    options = [common_options] * spec.node_count
-    if addresses is None and _has_action(workload, *RELAYED_ACTIONS):
-        options = [replace(item, listen_host=get_private_host(index)) for index, item in enumerate(options)]
-        if _has_action(workload, Action.SLOW_LINK):
-            options = [replace(item, api_listen_host=item.listen_host) for item in options]
+    options = [adjust_options(common_options, index) for index in range(spec.node_count)]
     convert_config(spec.gates, GateConfig, "pool.gates")
     definition = create_pool_definition(
         MODEL_PRESETS[spec.preset],
@@ -67,20 +63,19 @@ def create_workload_pool(
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
-    write_pool_directory(directory, definition, spec.node_count, spec.tls, addresses, options, last_round=0)
+    write_pool_directory(directory, definition, spec.node_count, spec.tls, addresses, options, 0, spec.regions or ())
 
 
 class LocalPool:
-    def __init__(self, workload: Workload, directory: Path) -> None:
+    def __init__(self, workload: Workload, directory: Path, network: EmulatedNetwork) -> None:
         self.directory = directory
+        self.network = network
+        self._regions = workload.pool.list_regions()
         self.cluster = LocalCluster(directory)
         self.nodes = [self.cluster.get_node_directory(index) for index in range(workload.pool.node_count)]
         self.ended_reports: list[RoundReport] = []
         self.monitor = ResourceMonitor(self.list_group_ids)
-        self.relays = NodeRelays(
-            self.cluster.settings.nodes, self.list_group_ids, _has_action(workload, Action.SLOW_LINK)
-        )
-        self._has_slow_disks = _has_action(workload, Action.SLOW_DISK)
+        self._has_slow_disks = workload.has_action(Action.SLOW_DISK)
         self._has_crash_points = any(fault.trigger is Trigger.CRASH_POINT for fault in workload.fault)
 
     def list_group_ids(self) -> list[int | None]:
@@ -97,7 +92,10 @@ class LocalPool:
         if self._has_crash_points:
             self.get_crash_point_directory(node_index).mkdir(parents=True, exist_ok=True)
             environment[CRASH_POINT_DIRECTORY_VARIABLE] = str(self.get_crash_point_directory(node_index))
-        self.cluster.start_node(node_index, environment)
+        with self.network.enter_region(region := self._regions[node_index]):
+            self.cluster.start_node(node_index, environment)
+        if (group_id := self.cluster.get_process_id(node_index)) is not None:
+            self.network.record_process_group(group_id, Endpoint(region, node_index))
 
     async def watch_workers(self) -> None:
         """Raise ``CoframeError`` once a node's workers keep exiting. Its supervisor would restart them for ever."""
@@ -127,15 +125,18 @@ class LocalPool:
 async def run_local_pool(
     workload: Workload, directory: Path, on_progress: ProgressCallback, keep_data: bool
 ) -> AsyncIterator[LocalPool]:
-    await asyncio.to_thread(create_workload_pool, workload, directory, on_progress)
-    found_local_pool(directory)
-    pool = LocalPool(workload, directory)
+    network = EmulatedNetwork(workload)
     async with contextlib.AsyncExitStack() as stack:
+        (log_directory := directory.with_name("logs")).mkdir(exist_ok=True)
+        await stack.enter_async_context(network.serve(log_directory / "network.log"))
+        await asyncio.to_thread(
+            create_workload_pool, workload, directory, on_progress, network.addresses, network.build_node_options
+        )
+        found_local_pool(directory)
+        pool = LocalPool(workload, directory, network)
         if not keep_data:
             for node in pool.nodes:
                 stack.callback(shutil.rmtree, node.data_directory, ignore_errors=True)
-        if _has_action(workload, *RELAYED_ACTIONS):
-            await stack.enter_async_context(pool.relays.serve())
         on_progress(StageProgress("nodes", 0, len(pool.nodes)))
         stack.push_async_callback(pool.cluster.stop)
         for node_index in range(len(pool.nodes)):

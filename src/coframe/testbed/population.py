@@ -25,6 +25,7 @@ class SiteProfile:
     round_trip_ms: float
     transition_count: int
     original_index: int | None = None  # For copied_delta: the site whose delta it copies.
+    region: str | None = None  # None in a workload without links.
 
 
 def create_generator(seed: int, *labels: object) -> random.Random:
@@ -44,7 +45,7 @@ def draw_population(workload: Workload) -> list[SiteProfile]:
     originals = [site for site in sites if site.behavior is Behavior.HONEST]
     originals = originals or [site for site in sites if site.behavior is not Behavior.COPIED_DELTA]
     for copier, original in zip(copiers, itertools.cycle(originals)):
-        sites[copier.index] = replace(copier, original_index=original.index)
+        sites[copier.index] = replace(copier, original_index=original.index, region=original.region)
     return sites
 
 
@@ -58,6 +59,19 @@ def partition_sites(sites: Sequence[SiteProfile], part_count: int) -> list[list[
     return parts
 
 
+def partition_sites_by_region(sites: Sequence[SiteProfile], part_count: int) -> list[list[SiteProfile]]:
+    """Return parts that each have sites of one region. Each region gets an equal number of parts, and at least one."""
+    regions = dict.fromkeys(site.region for site in sites)
+    return [
+        part
+        for region in regions
+        for part in partition_sites(
+            [site for site in sites if site.region == region], max(1, part_count // len(regions))
+        )
+        if part
+    ]
+
+
 def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: float | None) -> SiteProfile:
     def draw(label: str, quantity: Quantity) -> float:
         return draw_quantity(quantity, create_generator(workload.seed, label, index))
@@ -65,7 +79,7 @@ def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: 
     def draw_rate(label: str, quantity: Quantity | None) -> float | None:
         return None if quantity is None else max(draw(label, quantity), MIN_LINK_MBIT_S)
 
-    traffic = workload.traffic
+    traffic, regions = workload.traffic, sorted(set(workload.pool.list_regions()))
     return SiteProfile(
         index=index,
         name=f"{SITE_NAME_PREFIX}{index:04}",
@@ -76,6 +90,7 @@ def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: 
         downlink_mbit_s=draw_rate("downlink", traffic.downlink_mbit_s),
         round_trip_ms=draw("round trip", traffic.round_trip_ms),
         transition_count=round(min(draw("transitions", traffic.site_transition_count), MAX_SITE_TRANSITION_COUNT)),
+        region=regions[index % len(regions)] if workload.links else None,
     )
 
 

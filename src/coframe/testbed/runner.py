@@ -18,6 +18,7 @@ from coframe.admin.founding import ensure_pool_founded
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.model.layout import get_parameter_count
+from coframe.node.settings import LOOPBACK_HOST
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import format_url
 from coframe.protocol.rounds import RoundReport
@@ -27,6 +28,7 @@ from coframe.testbed.checker import BUNDLE_DIRECTORY_NAME, FinalState, check_his
 from coframe.testbed.driver import Simulation
 from coframe.testbed.history import HISTORY_FILE_NAME
 from coframe.testbed.local_pool import run_local_pool
+from coframe.testbed.network.controller import EmulatedNetwork
 from coframe.testbed.options import ReplayMode, SimulationOptions
 from coframe.testbed.population import draw_population, partition_sites
 from coframe.testbed.progress import ProgressCallback, StageProgress
@@ -83,6 +85,8 @@ async def open_simulation(
     directory = options.output_directory.absolute()
     if options.credentials_directory is not None and workload.fault:
         raise CoframeError(f"the workload has {len(workload.fault)} faults, but only local nodes can be given faults")
+    if options.credentials_directory is not None and (workload.links or workload.uses_namespaces):
+        raise CoframeError("the workload has [[link]] or real_tcp, but only the network of local nodes is emulated")
     for name in (SUMMARY_FILE_NAME, HISTORY_FILE_NAME, BUNDLE_DIRECTORY_NAME, POOL_DIRECTORY_NAME):
         if (directory / name).exists():
             raise CoframeError(f"{directory / name} exists; choose a new output directory")
@@ -102,14 +106,17 @@ async def open_simulation(
             simulation = Simulation(workload, credentials, pool, history_file, report_progress, tasks)
             stack.callback(simulation.flush_history)
             await stack.enter_async_context(simulation.client)
-            host, port = options.barrier_address or ("127.0.0.1", 0)
+            network = None if pool is None else pool.network
+            host, port = options.barrier_address or (network.runner_host if network else LOOPBACK_HOST, 0)
             port = await stack.enter_async_context(simulation.barrier.serve(host, port))
             workers = await stack.enter_async_context(
-                _start_shard(workload, options, credentials_directory, host, port)
+                _start_shard(workload, options, credentials_directory, host, port, network)
             )
             await stack.enter_async_context(tasks)
             stack.callback(simulation.cancel_tasks)
             stack.callback(tasks.create_task(workers.wait_for_exit()).cancel)
+            if network is not None:
+                stack.callback(tasks.create_task(network.raise_on_exit()).cancel)
             if pool is not None and not workload.fault:
                 stack.callback(tasks.create_task(pool.watch_workers()).cancel)
             if pool is None:
@@ -131,6 +138,8 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
     """Wait for the nodes to recover, then replay the rounds, check the history and write the summary."""
     pool, observations = simulation.pool, simulation.observations
     violations = []
+    if pool is not None:
+        pool.network.remove_links()  # No figure depends on them any more, and they would slow the export.
     try:
         await simulation.wait_for_recovery()
     except CoframeError as error:
@@ -208,10 +217,15 @@ async def _replay_rounds(simulation: Simulation, client: PoolClient, bundle_dire
 
 
 def _start_shard(
-    workload: Workload, options: SimulationOptions, credentials_directory: Path, host: str, port: int
+    workload: Workload,
+    options: SimulationOptions,
+    credentials_directory: Path,
+    host: str,
+    port: int,
+    network: EmulatedNetwork | None = None,
 ) -> AbstractAsyncContextManager[WorkerPool]:
     sites = partition_sites(draw_population(workload), options.shard_count)[options.shard_index]
-    return start_workers(workload, sites, options, credentials_directory, format_url(host, port, tls=False))
+    return start_workers(workload, sites, options, credentials_directory, format_url(host, port, tls=False), network)
 
 
 def _run_until_signal(work: Coroutine[Any, Any, T]) -> T:

@@ -51,6 +51,7 @@ class RoundSummary(msgspec.Struct, kw_only=True):
     coordinator_rss_bytes: int | None = None
     coordinator_open_file_count: int | None = None
     metadata_bytes: int | None = None
+    cross_region_bytes: int | UnsetType | None = UNSET  # None without [[link]]. Absent before release 0.5.0.
 
 
 class GroupSummary(msgspec.Struct):
@@ -129,6 +130,7 @@ def summarize_round(
         distribution_s=get_duration(ended_s, most_held_s),
         ack_p99_s=get_duration(0, compute_quantile(_list_acknowledgement_delays(observed), 0.99)),
         max_receipt_gap_s=get_duration(0, max(gaps, default=0.0)),
+        cross_region_bytes=None,
     )
 
 

@@ -7,6 +7,7 @@ import shutil
 import tempfile
 from collections.abc import AsyncIterator, Sequence
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -23,8 +24,11 @@ from coframe.model.layout import get_parameter_count
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.testbed.network.controller import EmulatedNetwork
+from coframe.testbed.network.links import Endpoint
+from coframe.testbed.network.namespaces import set_namespace
 from coframe.testbed.options import SimulationOptions
-from coframe.testbed.population import SiteProfile, partition_sites
+from coframe.testbed.population import SiteProfile, partition_sites_by_region
 from coframe.testbed.workload import Workload
 
 UPLOAD_UNITS_PER_SITE = 16
@@ -112,11 +116,12 @@ async def start_workers(
     options: SimulationOptions,
     credentials_directory: Path,
     barrier_url: str,
+    network: EmulatedNetwork | None,
 ) -> AsyncIterator[WorkerPool]:
     """Spread ``sites`` over worker processes, by default one for each core."""
     core_count = options.process_count or count_available_cores()
     output_directory = options.output_directory
-    parts = [part for part in partition_sites(sites, core_count) if part]
+    parts = partition_sites_by_region(sites, core_count)
     thread_count = 1 if workload.pool.preset == "small" else max(1, core_count // max(1, len(parts)))
     spare_bytes = compute_spare_memory(workload, options, len(sites), len(parts))
     budget = compute_trace_memory_budget(workload, len(sites), spare_bytes)
@@ -135,7 +140,7 @@ async def start_workers(
                 spec = WorkerSpec(
                     name, workload, part, str(credentials_directory), site_directory, barrier_url, thread_count, budget
                 )
-                await _start_worker(pool, spec, output_directory / "logs" / f"{name}.log")
+                await _start_worker(pool, spec, output_directory / "logs" / f"{name}.log", network)
             yield pool
         finally:
             for process in pool.log_paths:
@@ -144,7 +149,8 @@ async def start_workers(
             await asyncio.gather(*(process.wait() for process in pool.log_paths))
 
 
-async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> None:
+async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path, network: EmulatedNetwork | None) -> None:
+    namespace = network.find_namespace(spec.sites[0].region) if network else None
     with log_path.open("ab") as log:
         process = await asyncio.create_subprocess_exec(
             *build_module_command("coframe.testbed.site_worker"),
@@ -153,7 +159,10 @@ async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> N
             stderr=log,
             env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
             process_group=0,  # Ctrl-C reaches only the runner, which then stops everything in order.
+            preexec_fn=None if namespace is None else partial(set_namespace, namespace),
         )
+    if network is not None and spec.sites[0].region is not None:
+        network.record_process_group(process.pid, Endpoint(spec.sites[0].region))
     pool.log_paths[process] = log_path
     assert process.stdin is not None
     process.stdin.write(msgspec.json.encode(spec) + b"\n")

@@ -12,8 +12,10 @@ from msgspec.structs import replace
 
 from coframe.protocol.config_files import ConfigError, load_config, suggest_nearest
 from coframe.protocol.encoding import FORMAT_VERSION, Count, PositiveCount, RoundVersion
+from coframe.protocol.key_changes import get_default_region
 from coframe.protocol.model_config import MAX_LOCAL_STEPS, DeltaEncoding, Recipe
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.trust import RegionName
 from coframe.storage.crash_points import CrashPoint
 
 MAX_PARTICIPANT_COUNT = 20_000
@@ -21,6 +23,7 @@ MAX_SITE_TRANSITION_COUNT = 1 << 20  # The features alone take 640 MB.
 MAX_STORM_CONCURRENCY = 1000
 MAX_DURATION_S = 7 * 86_400
 TARGET_NAMES = ("leader", "follower", "etcd_leader", "any", "all")
+REGION_PREFIX = "region:"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 PositiveSeconds = Annotated[float, msgspec.Meta(ge=0.001, le=MAX_DURATION_S)]
@@ -148,6 +151,7 @@ def draw_quantity(quantity: Quantity, generator: random.Random) -> float:
 class PoolSpec(Table, frozen=True, kw_only=True):
     preset: Literal["small", "full"] = "small"
     node_count: Literal[1, 3, 5, 7] = 3
+    regions: tuple[RegionName, ...] | UnsetType = UNSET  # One for each node. Default: each node is its own region.
     quorum: PositiveCount = 1
     local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_LOCAL_STEPS)] = 500
     deadline_s: PositiveSeconds = 120.0
@@ -160,6 +164,16 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.
     gates: dict[str, Any] = {}  # Fields of GateConfig that replace the calibrated values.
+
+    def __post_init__(self) -> None:
+        if self.regions is not UNSET and len(self.regions) != self.node_count:
+            raise ValueError(f"regions has {len(self.regions)} names, expected one for each of {self.node_count} nodes")
+
+    def list_regions(self) -> tuple[str, ...]:
+        return self.regions or tuple(map(get_default_region, range(self.node_count)))
+
+    def list_region_nodes(self, region: str) -> list[int]:
+        return [index for index, name in enumerate(self.list_regions()) if name == region]
 
     def build_recipe(self) -> Recipe:
         recipe = Recipe(local_steps=self.local_steps)
@@ -182,6 +196,16 @@ class RunSpec(Table, frozen=True, kw_only=True):
     round_count: PositiveCount = 1
     burst: bool = False
     await_recovery: bool = False  # Open a round only once all earlier faults have ended and every node is ready.
+    real_tcp: bool | UnsetType = UNSET  # Route packets between network namespaces, as any loss_percent does.
+
+
+class Link(Table, frozen=True, kw_only=True):
+    """Joins two regions. Each direction has the whole rate."""
+
+    between: tuple[RegionName, RegionName]
+    round_trip_ms: Annotated[float, msgspec.Meta(ge=0, le=60_000)] = 0.0
+    mbit_s: Annotated[float, msgspec.Meta(ge=0.01, le=1e12)] | None = None
+    loss_percent: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
 
 
 class Traffic(Table, frozen=True, kw_only=True):
@@ -229,16 +253,21 @@ class Fault(Table, frozen=True, kw_only=True):
             raise ValueError(f"the action {self.action} needs rate_mb_s")
         if self.action not in RATE_LIMIT_ACTIONS and self.rate_mb_s is not None:
             raise ValueError(f"rate_mb_s applies to the actions slow_disk and slow_link, but action is {self.action}")
-        if isinstance(self.target, str) and self.target not in TARGET_NAMES:
-            raise ValueError(f"target is {self.target!r}, expected a node index or one of: {', '.join(TARGET_NAMES)}")
+        if isinstance(self.target, str) and self.target not in TARGET_NAMES and self.region is None:
+            names = ", ".join([*TARGET_NAMES, f"{REGION_PREFIX}NAME"])
+            raise ValueError(f"target is {self.target!r}, expected a node index or one of: {names}")
         if self.trigger is Trigger.CRASH_POINT:
-            names = [point.value for point in CrashPoint]
-            if self.value not in names:
-                raise ValueError(f"unknown crash point {self.value!r}, {suggest_nearest(str(self.value), names)}")
+            points = [point.value for point in CrashPoint]
+            if self.value not in points:
+                raise ValueError(f"unknown crash point {self.value!r}, {suggest_nearest(str(self.value), points)}")
             return
         limit = MAX_DURATION_S if self.trigger is Trigger.TIME_S else 1
         if isinstance(self.value, str) or not 0 <= self.value <= limit:
             raise ValueError(f"value of trigger {self.trigger} is {self.value!r}, expected a number from 0 to {limit}")
+
+    @property
+    def region(self) -> str | None:
+        return str(self.target).removeprefix(REGION_PREFIX) if str(self.target).startswith(REGION_PREFIX) else None
 
 
 class Workload(Table, frozen=True, kw_only=True):
@@ -246,6 +275,7 @@ class Workload(Table, frozen=True, kw_only=True):
     pool: PoolSpec = PoolSpec()
     run: RunSpec
     traffic: Traffic = Traffic()
+    link: tuple[Link, ...] | UnsetType = UNSET
     group: tuple[Group, ...] = ()
     fault: tuple[Fault, ...] = ()
 
@@ -267,6 +297,45 @@ class Workload(Table, frozen=True, kw_only=True):
                 raise ValueError(f"fault[{index}] needs a second node, but node_count is 1")
             if fault.action in DATA_LOSS_ACTIONS and (fault.target == "all" or self.pool.node_count == 1):
                 raise ValueError(f"fault[{index}] applies {fault.action} to every node; expected a minority of nodes")
+        self._check_regions()
+
+    def _check_regions(self) -> None:
+        regions = sorted(set(self.pool.list_regions()))
+        for index, link in enumerate(self.links):
+            if len(set(link.between).intersection(regions)) != 2:
+                raise ValueError(
+                    f"link[{index}].between is {list(link.between)}, expected two of: {', '.join(regions)}"
+                )
+            if any(set(other.between) == set(link.between) for other in self.links[:index]):
+                raise ValueError(f"link[{index}] repeats the link between {' and '.join(link.between)}")
+        for index, fault in enumerate(self.fault):
+            is_routable = fault.action is not Action.SLOW_LINK and (
+                fault.action is not Action.PARTITION or fault.region
+            )
+            if self.uses_namespaces and not is_routable:
+                raise ValueError(
+                    f"fault[{index}] is a {fault.action} of {fault.target!r}, but with real_tcp or loss_percent the "
+                    "only network fault is the partition of a region"
+                )
+            if fault.region is None:
+                continue
+            if not (node_count := len(self.pool.list_region_nodes(fault.region))):
+                raise ValueError(
+                    f"fault[{index}].target is {fault.target!r}, but the regions are: {', '.join(regions)}"
+                )
+            if fault.action in DATA_LOSS_ACTIONS and 2 * node_count > self.pool.node_count:
+                raise ValueError(f"fault[{index}] applies {fault.action} to {node_count} nodes; expected a minority")
+
+    @property
+    def links(self) -> tuple[Link, ...]:
+        return self.link or ()
+
+    @property
+    def uses_namespaces(self) -> bool:
+        return bool(self.run.real_tcp) or any(link.loss_percent for link in self.links)
+
+    def has_action(self, action: Action) -> bool:
+        return any(fault.action is action for fault in self.fault)
 
 
 def load_workload(path: Path) -> Workload:
