@@ -6,6 +6,7 @@
  *   LANE_COUNT       the int32 values of the vector type lanes
  *   load_codes       (const int8_t *) returns lanes
  *   pack_pairs       (even, odd) returns lanes of int16 pairs, each value clamped to INT16_LIMIT in magnitude
+ *   FETCHES_LISTED_LINES  optionally 1, if multiply_tile prefetches the tile's listed_lines
  *   SKIPS_ZEROS      optionally, if it defines the functions of sparse_avx2.h
  *   HAS_WINOGRAD     optionally, if it defines those of winograd_avx2.h */
 #include <string.h>
@@ -13,6 +14,9 @@
 #include "arithmetic.h"
 
 #define TILE_ROW_COUNT 6
+#ifndef FETCHES_LISTED_LINES
+#define FETCHES_LISTED_LINES 0
+#endif
 
 static const int16_t ZERO_ROW[PANEL_WIDTH];
 

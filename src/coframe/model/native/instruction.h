@@ -88,6 +88,7 @@ struct tile {
     const char *prefetch; /* The kernel may prefetch pair_count cache lines from here. */
     int32_t *output;      /* [row][PANEL_WIDTH] */
     int is_accumulating;  /* Whether the product is added to the output. */
+    const uintptr_t *listed_lines; /* If set, pair_count addresses that replace those from prefetch on. */
 };
 
 #endif

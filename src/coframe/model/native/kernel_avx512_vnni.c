@@ -4,19 +4,21 @@
 #ifdef __x86_64__
 #define TARGET __attribute__((target("avx2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")))
 #define EXECUTE execute_avx512_vnni
+#define FETCHES_LISTED_LINES 1
 #include "transpose_avx2.h"
 
 TARGET static inline __attribute__((always_inline)) void multiply_tile(const struct tile *tile, const int row_count) {
     __m512i sums[6][4];
     const pair *left = tile->left;
     const int16_t *panel = tile->panel;
+    const uintptr_t *listed_lines = tile->listed_lines;
     int32_t *output = tile->output;
 #pragma GCC unroll 24
     for (int index = 0; index < 4 * row_count; index++)
         sums[index / 4][index % 4] = _mm512_maskz_loadu_epi32(tile->is_accumulating ? 0xffff : 0, output + 16 * index);
     for (ptrdiff_t index = 0; index < tile->pair_count; index++, left += tile->pair_stride, panel += PAIR_ROW_LENGTH) {
         __m512i columns[4];
-        __builtin_prefetch(tile->prefetch + 64 * index, 0, 2);
+        __builtin_prefetch(listed_lines ? (const char *)listed_lines[index] : tile->prefetch + CACHE_LINE_SIZE * index, 0, 2);
 #pragma GCC unroll 4
         for (int part = 0; part < 4; part++) columns[part] = _mm512_loadu_si512(panel + 32 * part);
 #pragma GCC unroll 6

@@ -110,60 +110,66 @@ TARGET static int64_t quantize_pairs(int16_t *target, const struct instruction *
     return 0;
 }
 
-/* Rows of equal size that are fetched into the L2 cache a few lines at a time. A burst would stall the products. */
-struct prefetch_stream {
-    const char *row;
-    ptrdiff_t offset, row_size, stride, lines_per_tile;
+/* The cache lines of the next block, which the tiles of this block fetch into the L2 cache in equal shares. */
+struct prefetch_list {
+    ptrdiff_t line_count, share;
+    const uintptr_t *next;
+    /* A row has at most 5 lines of weights, 5 of the delta and 3 of packed weights. The rest is padding. */
+    uintptr_t lines[13 * BLOCK_LENGTH + MAXIMUM_BATCH_SIZE + BLOCK_LENGTH];
 };
 
-enum { WEIGHT_STREAM, DELTA_STREAM, PACKED_STREAM, STREAM_COUNT };
+typedef uintptr_t four_lines __attribute__((vector_size(4 * sizeof(uintptr_t)), aligned(sizeof(uintptr_t)), may_alias));
 
-static inline struct prefetch_stream create_stream(const void *start, ptrdiff_t row_count, ptrdiff_t row_size, ptrdiff_t stride,
-                                                   ptrdiff_t tile_count) {
-    ptrdiff_t misalignment = (uintptr_t)start % CACHE_LINE_SIZE;
-    ptrdiff_t line_count = row_count * divide_up(row_size + misalignment, CACHE_LINE_SIZE);
-    return (struct prefetch_stream){(const char *)start - misalignment, 0, row_size + misalignment, stride, divide_up(line_count, tile_count)};
-}
-
-/* Without always_inline, GCC drops the call as having no effect. */
-static inline __attribute__((always_inline)) void advance_stream(struct prefetch_stream *stream) {
-    const char *row = stream->row;
-    ptrdiff_t offset = stream->offset;
-    for (ptrdiff_t line = 0; line < stream->lines_per_tile; line++) {
-        __builtin_prefetch(row + offset, 0, 2);
-        if ((offset += CACHE_LINE_SIZE) >= stream->row_size) offset = 0, row += stream->stride;
+/* A row has at most 4 lines' worth of bytes. Each row overwrites the surplus addresses of the previous one. */
+TARGET static inline void append_rows(struct prefetch_list *list, const void *start, ptrdiff_t row_count, ptrdiff_t row_size, ptrdiff_t stride) {
+    ptrdiff_t lines_per_row = divide_up(row_size + (uintptr_t)start % CACHE_LINE_SIZE, CACHE_LINE_SIZE);
+    four_lines addresses = (uintptr_t)start + (four_lines){0, 1, 2, 3} * CACHE_LINE_SIZE;
+    uintptr_t *target = list->lines + list->line_count;
+    for (ptrdiff_t row = 0; row < row_count; row++, addresses += stride, target += lines_per_row) {
+        *(four_lines *)target = addresses;
+        if (lines_per_row > 4) target[4] = addresses[0] + 4 * CACHE_LINE_SIZE;
     }
-    stream->row = row, stream->offset = offset;
+    list->line_count += row_count * lines_per_row;
 }
 
-/* Sets the streams to the block after the one from row start on, which may be in the next panel. */
-static void select_next_block(struct prefetch_stream *streams, const struct matrix *output, ptrdiff_t start, ptrdiff_t panel,
-                              ptrdiff_t tile_count) {
+/* Lists the block after the one from row start on, which may be in the next panel. */
+TARGET static void list_next_block(struct prefetch_list *list, const struct matrix *output, ptrdiff_t start, ptrdiff_t panel,
+                                   ptrdiff_t tile_count) {
     const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
     ptrdiff_t input_count = output[1].column_count;
-    memset(streams, 0, STREAM_COUNT * sizeof *streams);
     /* A block with only the bias row is too short for a fetch, so its predecessor makes that fetch. */
-    if (start + 1 == input_count) return;
+    int is_bias_row = start + 1 == input_count;
     if ((start += BLOCK_LENGTH) + 1 >= input_count) start = 0, panel++;
-    if (panel * PANEL_WIDTH == output->column_count) return;
-    ptrdiff_t row_count = get_minimum(BLOCK_LENGTH, input_count - start);
+    ptrdiff_t row_count = is_bias_row || panel * PANEL_WIDTH == output->column_count ? 0 : get_minimum(BLOCK_LENGTH, input_count - start);
+    list->line_count = 0;
     if (weights->data)
-        streams[WEIGHT_STREAM] = create_stream(get_row32(weights, start) + panel * PANEL_WIDTH, row_count, PANEL_WIDTH * sizeof(int32_t),
-                                               weights->stride * sizeof(int32_t), tile_count);
+        append_rows(list, get_row32(weights, start) + panel * PANEL_WIDTH, row_count, PANEL_WIDTH * sizeof(int32_t),
+                    weights->stride * sizeof(int32_t));
     if (delta->data)
-        streams[DELTA_STREAM] = create_stream(get_delta_address(delta, start, panel), row_count, PANEL_WIDTH * delta->item_size,
-                                              delta->stride * delta->item_size, tile_count);
+        append_rows(list, get_delta_address(delta, start, panel), row_count, PANEL_WIDTH * delta->item_size, delta->stride * delta->item_size);
     if (packed->data)
-        streams[PACKED_STREAM] = create_stream(get_row16(packed, panel) + start * PANEL_WIDTH, 1, row_count * PANEL_WIDTH * sizeof(int16_t),
-                                               0, tile_count);
+        append_rows(list, get_row16(packed, panel) + start * PANEL_WIDTH, divide_up(row_count, 2), PAIR_ROW_LENGTH * sizeof(int16_t),
+                    PAIR_ROW_LENGTH * sizeof(int16_t));
+    list->share = divide_up(list->line_count, tile_count);
+    list->next = list->lines;
+    for (ptrdiff_t index = list->line_count; index < list->share * tile_count + BLOCK_LENGTH / 2; index++) list->lines[index] = (uintptr_t)list;
+}
+
+/* Returns the next share, after fetching all but its first deferred_count lines. A burst stalls the products once the
+ * processor's miss buffers are full. Without always_inline, GCC drops the fetches as having no effect. */
+static inline __attribute__((always_inline)) const uintptr_t *fetch_share(struct prefetch_list *list, ptrdiff_t deferred_count) {
+    const uintptr_t *lines = list->next;
+    for (ptrdiff_t index = deferred_count; index < list->share; index++) __builtin_prefetch((const void *)lines[index], 0, 2);
+    list->next += list->share;
+    return lines;
 }
 
 /* Adds the products of one block of inputs and its packed weights to sums. */
 TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct matrix *output, const int16_t *weights,
                                       ptrdiff_t start, ptrdiff_t length, ptrdiff_t panel) {
     ptrdiff_t batch_size = output->row_count;
-    struct prefetch_stream streams[STREAM_COUNT];
-    select_next_block(streams, output, start, panel, divide_up(batch_size, TILE_ROW_COUNT));
+    struct prefetch_list list;
+    list_next_block(&list, output, start, panel, divide_up(batch_size, TILE_ROW_COUNT));
     struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
     struct tile tile = {NULL, BLOCK_LENGTH / 2, 1, divide_up(length, 2), weights, NULL, NULL, 1};
 #ifdef SKIPS_ZEROS
@@ -172,7 +178,7 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
     if (is_sparse) split_pairs(weight_rows, weights, tile.pair_count);
 #endif
     for (ptrdiff_t row = 0, row_count; row < batch_size; row += row_count) {
-        for (int index = 0; index < STREAM_COUNT; index++) advance_stream(streams + index);
+        tile.listed_lines = fetch_share(&list, FETCHES_LISTED_LINES ? tile.pair_count : 0);
 #ifdef SKIPS_ZEROS
         if (is_sparse) {
             row_count = get_minimum(TILE_ROW_COUNT, batch_size - row);
@@ -181,12 +187,17 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
         }
 #endif
         tile.left = (const pair *)(inputs.values + row * BLOCK_LENGTH);
-        tile.prefetch = (const char *)tile.left;
         tile.output = sums[row];
         /* The kernel reads a tile's rows in turns, which defeats the hardware prefetcher. */
         for (int index = 0; index < TILE_ROW_COUNT * BLOCK_LENGTH; index += CACHE_LINE_SIZE / sizeof(int16_t))
             __builtin_prefetch(inputs.values + (row + TILE_ROW_COUNT) * BLOCK_LENGTH + index);
-        row_count = multiply_rows(&tile, batch_size - row);
+        /* Inlined, the kernel has constant strides, and so enough registers. */
+        if (FETCHES_LISTED_LINES && batch_size - row >= TILE_ROW_COUNT && length == BLOCK_LENGTH) {
+            struct tile full_tile = {tile.left, BLOCK_LENGTH / 2, 1, BLOCK_LENGTH / 2, weights, NULL, tile.output, 1, tile.listed_lines};
+            multiply_tile(&full_tile, row_count = TILE_ROW_COUNT);
+        } else {
+            row_count = multiply_rows(&tile, batch_size - row);
+        }
     }
 }
 
@@ -197,10 +208,10 @@ TARGET static int add_winograd_products(int32_t sums[][PANEL_WIDTH], struct wino
     ptrdiff_t batch_size = output->row_count, row = 0;
     struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
     if (batch_size < 2 * WINOGRAD_ROW_COUNT || inputs.pair_counts[0] >= 0 || !add_winograd_terms(terms, inputs, batch_size, weights)) return 0;
-    struct prefetch_stream streams[STREAM_COUNT];
-    select_next_block(streams, output, start, panel, batch_size / WINOGRAD_ROW_COUNT);
+    struct prefetch_list list;
+    list_next_block(&list, output, start, panel, batch_size / WINOGRAD_ROW_COUNT);
     for (; row + WINOGRAD_ROW_COUNT <= batch_size; row += WINOGRAD_ROW_COUNT) {
-        for (int index = 0; index < STREAM_COUNT; index++) advance_stream(streams + index);
+        fetch_share(&list, 0);
         add_winograd_rows(sums[row], inputs.values + row * BLOCK_LENGTH, weights);
     }
     while (row < batch_size) {
