@@ -4,7 +4,7 @@
 
 #include "alignment/native/dispatch.h"
 
-enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH, FRACTION_BITS = 23 };
+enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH, FRACTION_BITS = 23, TERM_PREFETCH_DISTANCE = 48 };
 
 static inline size_t get_block_length(size_t start, size_t count) {
     return count - start < BLOCK_LENGTH ? count - start : BLOCK_LENGTH;
@@ -112,6 +112,8 @@ int add_terms(int64_t *sums, size_t sum_count, size_t first_term, Delta delta, s
               const int64_t *factors, size_t term_count) {
     for (size_t term = 0, target = first_term % sum_count; term < term_count; term++) {
         if ((uint64_t)indices[term] >= count) return 0;
+        if (term + TERM_PREFETCH_DISTANCE < term_count) /* Each term of a large delta misses the cache. */
+            __builtin_prefetch((const void *)((uintptr_t)delta.data + indices[term + TERM_PREFETCH_DISTANCE] * delta.item_size), 0, 2);
         sums[target] += read_value(delta, indices[term]) * factors[term];
         if (++target == sum_count) target = 0;
     }
