@@ -7,6 +7,9 @@ import pytest
 
 from coframe.concurrency import core_groups
 from coframe.formats.version2 import gates
+from coframe.model import product_check
+from coframe.model.network import UNIT_SCALE, Network
+from coframe.model.product_check import CHECK_ROW_COUNT, RecordingNetwork
 from coframe.node.rounds.active_round import create_confirmed_context
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -17,6 +20,11 @@ from tests.aggregation.sites import create_audited_site
 @pytest.fixture(scope="module")
 def submission(context, sources):
     return create_audited_site(sources[0]).prepare_submission(context, b"seed")
+
+
+@pytest.fixture(autouse=True)
+def check_narrow_layers(monkeypatch):
+    monkeypatch.setattr(product_check, "MIN_CHECKED_WIDTH", 1)
 
 
 def build_slot(commitment, answers):
@@ -70,6 +78,36 @@ def test_error_in_either_evaluation_gets_no_verdict(context, submission, monkeyp
     with pytest.raises(IntegrityError, match="two evaluations"):
         confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, None)
     assert confirmer.is_sum_damaged
+
+
+def test_second_evaluation_multiplies_only_the_check_rows(context, submission, monkeypatch):
+    (commitment, payload, answers), row_counts, compile_product = submission, [], Network._compile_product
+
+    def count_rows(network, layer, inputs, *arguments):
+        if not isinstance(network, RecordingNetwork):
+            row_counts.append(len(inputs))
+        return compile_product(network, layer, inputs, *arguments)
+
+    monkeypatch.setattr(Network, "_compile_product", count_rows)
+    confirmer = VerdictConfirmer(context, context.create_partial_sum())
+    assert confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 3, None).refusal is None
+    assert set(row_counts) == {2 * CHECK_ROW_COUNT}
+
+
+def test_wrong_weights_in_the_first_evaluation_get_no_verdict(context, submission, monkeypatch):
+    (commitment, payload, _), load = submission, RecordingNetwork.load
+
+    def load_with_wrong_scale(network, weights, delta, scale=UNIT_SCALE):
+        load(network, weights, delta, scale if scale == UNIT_SCALE else scale // 2)
+
+    monkeypatch.setattr(RecordingNetwork, "load", load_with_wrong_scale)
+    with pytest.raises(IntegrityError, match="two evaluations"):
+        VerdictConfirmer(context, context.create_partial_sum()).evaluate_gates(commitment, payload, 1)
+
+
+def test_accumulators_too_large_for_the_check_are_computed_again(context, submission, monkeypatch):
+    monkeypatch.setattr(product_check, "MAX_CHECKED_BIT_COUNT", 1)
+    test_confirmed_verdict_and_sum_equal_those_of_one_evaluation(context, submission, has_gate_verdict=False)
 
 
 @pytest.fixture

@@ -10,6 +10,7 @@ from coframe.aggregation.payload import build_payload, get_delta_offset, get_pro
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
 from coframe.formats.loading import create_round_context
 from coframe.model.layout import split_layers
+from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, RoundMetrics
@@ -18,6 +19,7 @@ from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import SiteResult, TrainingSite
 from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
 from tests.aggregation.sites import create_audited_site
+from tests.aggregation.test_confirmed_verdicts import build_slot
 
 DELTA_OFFSET = get_delta_offset(512)
 
@@ -344,12 +346,15 @@ def test_assets_round_trip(definition):
 def test_no_verdict_results_from_an_input_that_changed_in_memory(context, submissions, name):
     weights = context.base_weights.copy()
     damaged = create_round_context(context.config, context.assets, context.record, context.secret, weights, None)
-    assert damaged.evaluate_submission(*submissions[0], None).refusal is None
+    commitment, payload, answers = submissions[0]
+    confirmer = VerdictConfirmer(damaged, damaged.create_partial_sum())
+    arguments = build_slot(commitment, answers), payload, answers, 1, None
+    assert confirmer.evaluate_submission(*arguments).refusal is None
     gates = damaged._gates
     arrays = {"base_weights": weights, "base_embeddings": gates.base_embeddings, "validation_sample": gates._sample[0]}
     arrays[name].flat[0] ^= 1
     with pytest.raises(IntegrityError, match="changed in memory"):
-        damaged.evaluate_submission(*submissions[0], None)
+        confirmer.evaluate_submission(*arguments)
 
 
 def test_no_result_depends_on_a_sample_that_changed_in_memory(context, submissions, accepted):

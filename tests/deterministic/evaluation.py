@@ -58,6 +58,9 @@ class SimulatedContext:
         self._world = world
         self._last_exports: Sequence[bytes] = ()
 
+    def verify_verdict_inputs(self) -> None:
+        """A simulated input changes only if a test replaces this method."""
+
     def evaluate_submission(
         self,
         commitment: Commitment,

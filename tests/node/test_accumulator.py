@@ -47,6 +47,9 @@ class Stages:
         self.added_count += partial_sum is not None
         return SHARE[0].verdict
 
+    def verify_verdict_inputs(self):
+        """The inputs of this context cannot change."""
+
     def evaluate_submission(self, commitment, payload, _answers, partial_sum, thread_count, gate_verdict):
         return gate_verdict or self.evaluate_gates(commitment, payload, partial_sum, thread_count)
 

@@ -152,6 +152,14 @@ class RoundContext:
                 "machine's memory"
             )
 
+    def verify_verdict_inputs(self) -> None:
+        """Raise ``ChangedInputError`` if the base weights or the gates' references have changed in memory."""
+        if self._verdict_inputs.has_changed():
+            raise ChangedInputError(
+                f"the base weights or the gates' references of round {self.record.round_number} have changed in "
+                "memory; test this machine's memory"
+            )
+
     def evaluate_submission(
         self,
         commitment: Commitment,
@@ -166,28 +174,8 @@ class RoundContext:
         The caller has checked the commitment's record and payload hashes. No ``payload`` or ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
         With ``gate_verdict``, the result of ``evaluate_gates``, only the audit runs, and ``partial_sum`` is unchanged.
-        Raises ``ChangedInputError`` if the base weights or the gates' references have changed in memory.
         """
-        verdict = self._compute_verdict(commitment, payload, answers, partial_sum, thread_count, gate_verdict)
-        self._verify_verdict_inputs()
-        return verdict
 
-    def _verify_verdict_inputs(self) -> None:
-        if self._verdict_inputs.has_changed():
-            raise ChangedInputError(
-                f"the base weights or the gates' references of round {self.record.round_number} have changed in "
-                "memory; test this machine's memory"
-            )
-
-    def _compute_verdict(
-        self,
-        commitment: Commitment,
-        payload: Bytes,
-        answers: Sequence[Bytes],
-        partial_sum: PartialSum | None,
-        thread_count: int,
-        gate_verdict: Verdict | None,
-    ) -> Verdict:
         def audit_delta() -> None:
             audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
             # The gates refuse a sheared frame, with the more useful reason.
@@ -371,7 +359,7 @@ class RoundContext:
         total_weight = self._sum_weights(accepted)
         finished = self._get_result_check().validate_revision(applied, total_weight, thread_count, is_approved)
         update_effect = self._gates.measure_update_effect(applied.weights, thread_count)
-        self._verify_verdict_inputs()
+        self.verify_verdict_inputs()
         if self._result_inputs.has_changed():
             raise ChangedInputError(
                 f"the references of the result's check in round {self.record.round_number} have changed in memory; "

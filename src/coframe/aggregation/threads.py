@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
@@ -42,4 +43,5 @@ def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item],
     if min(thread_count, len(items)) <= 1:
         return list(map(function, items))
     with ThreadPoolExecutor(thread_count) as executor:
-        return list(executor.map(function, items))
+        futures = [executor.submit(copy_context().run, function, item) for item in items]
+        return [future.result() for future in futures]

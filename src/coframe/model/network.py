@@ -27,6 +27,10 @@ Weights = Int32Array | Sequence[Int32Array]
 """A flat parameter array or its layers' matrices."""
 
 
+def get_output_minimum(layer: Layer) -> int:
+    return 0 if layer.activation == "relu" else -INT16_LIMIT
+
+
 class Network:
     """The encoder, predictor and decoder. Use one instance per thread.
 
@@ -63,6 +67,9 @@ class Network:
         """
         self._code_products = {}
         return self._code_products
+
+    def finish(self) -> None:
+        """Complete what the calls since `load` have deferred. Only a subclass defers anything."""
 
     def unload(self) -> None:
         """Drop the references to the loaded arrays, and recycle the packed weights."""
@@ -108,8 +115,6 @@ class Network:
             raise CoframeError("the network has no weights, expected a call of load")
         layers = list_layers(self.model, part)
         matrices = [np.ascontiguousarray(array, np.int16).reshape(-1, array.shape[-1]) for array in inputs]
-        if part == "predictor" and not self._packed_layers:
-            self._packed_layers = {layer.index: allocate_packed_output(*layer.shape) for layer in layers}
         outputs = np.empty((len(matrices[0]), layers[-1].output_width), np.int16)
         for start in range(0, len(outputs), MAXIMUM_BATCH_SIZE):
             rows = slice(start, start + MAXIMUM_BATCH_SIZE)
@@ -138,19 +143,31 @@ class Network:
             instructions.append(Instruction(Opcode.COPY, (buffers[0][:, column : column + matrix.shape[1]], matrix)))
             column += matrix.shape[1]
         for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
-            activations = target[:, : layer.output_width], source, scratch
-            weights, delta = self._sources[layer.index]
-            codes, step = delta or (None, 1)
-            products = self._allocate_code_products(layer, codes)
-            operands = *activations, weights, codes, self._packed_layers.get(layer.index), products
-            minimum = 0 if layer.activation == "relu" else -INT16_LIMIT
-            leak_shift = LEAK_SHIFT if layer.activation == "leaky_relu" else 0
-            instructions.append(
-                Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale, leak_shift, step))
-            )
+            instructions += self._compile_layer(layer, source, target[:, : layer.output_width], scratch)
         if is_residual:
             instructions.append(compile_expression(outputs, _PREDICTION, {_LATENT: inputs[0], _INCREMENT: buffers[-1]}))
         Program(instructions, self.thread_count).run()
         for layer in layers:
             if layer.index in self._packed_layers:
                 self._sources[layer.index] = None, None
+
+    def _compile_layer(
+        self, layer: Layer, inputs: Int16Array, outputs: Int16Array, scratch: Int16Array
+    ) -> list[Instruction]:
+        return [self._compile_product(layer, inputs, outputs, scratch, None)]
+
+    def _reserve_packed_weights(self, layer: Layer) -> None:
+        if layer.part == "predictor" and layer.index not in self._packed_layers:
+            self._packed_layers[layer.index] = allocate_packed_output(*layer.shape)
+
+    def _compile_product(
+        self, layer: Layer, inputs: Int16Array, outputs: Int16Array, scratch: Int16Array, sums: Int32Array | None
+    ) -> Instruction:
+        """`sums` receives the accumulators."""
+        self._reserve_packed_weights(layer)
+        weights, delta = self._sources[layer.index]
+        codes, step = delta or (None, 1)
+        sources = weights, codes, self._packed_layers.get(layer.index), self._allocate_code_products(layer, codes)
+        leak_shift = LEAK_SHIFT if layer.activation == "leaky_relu" else 0
+        parameters = get_output_minimum(layer), self._delta_scale, leak_shift, step
+        return Instruction(Opcode.APPLY_LAYER, (outputs, inputs, scratch, *sources, sums), parameters)

@@ -32,12 +32,15 @@ class Opcode(IntEnum):
     APPLY_GRADIENTS = 7  # weights, momentum, gradients; the step size
     REPLAY = 8  # weights by step with the first column set, gradients by step, step sizes by step
     GATHER = 9  # target, source, the source row of each target row by step (modulo the source's row count)
-    # outputs, inputs, scratch, weights or None, delta or None, [packed weights] or None, products or None; the outputs'
-    # minimum, the delta's Q16 scale, the right shift of negative outputs, the step of an int8 delta. It quantizes
-    # weights + scaled delta, multiplies and requantizes. It writes the packed weights, or reads them if weights is
-    # None. The outputs may overwrite the inputs. Products is an int32 view of one int64 for each panel, which receives
-    # the dot product of the panel's int8 codes and weights.
+    # outputs, inputs, scratch, weights or None, delta or None, [packed weights] or None, products or None, accumulators
+    # or None; the outputs' minimum, the delta's Q16 scale, the right shift of negative outputs, the step of an int8
+    # delta. It quantizes weights + scaled delta, multiplies and requantizes. It writes the packed weights, or reads
+    # them if weights is None. The outputs may overwrite the inputs. Products is an int32 view of one int64 for each
+    # panel, which receives the dot product of the panel's int8 codes and weights.
     APPLY_LAYER = 10
+    # sums, factors, source: adds factors @ source modulo 2**32 to all rows of sums but the last, in which it sets each
+    # column's bits that differ from their value's sign bit.
+    COMBINE_ROWS = 11
 
 
 class Instruction(NamedTuple):

@@ -229,6 +229,22 @@ static inline void copy_row(const struct matrix *target, ptrdiff_t target_row, p
     memmove(get_row16(target, target_row), get_row16(target + 1, source_row), target->column_count * sizeof(int16_t));
 }
 
+TARGET static void combine_rows(const struct matrix *output, ptrdiff_t chunk) {
+    const struct matrix *factors = output + 1, *source = output + 2;
+    ptrdiff_t start = chunk * EXPRESSION_CHUNK_LENGTH, length = get_minimum(EXPRESSION_CHUNK_LENGTH, output->column_count - start);
+    int32_t widened[EXPRESSION_CHUNK_LENGTH] ALIGNED, *restrict bits = get_row32(output, factors->row_count) + start;
+    for (ptrdiff_t row = 0; row < source->row_count; row++) {
+        const int32_t *values = source->item_size == 4 ? get_row32(source, row) + start : widened;
+        if (source->item_size == 2)
+            for (ptrdiff_t column = 0; column < length; column++) widened[column] = get_row16(source, row)[start + column];
+        for (ptrdiff_t column = 0; column < length; column++) bits[column] |= values[column] ^ values[column] >> 31;
+        for (ptrdiff_t index = 0; index < factors->row_count; index++) {
+            int32_t factor = get_row32(factors, index)[row], *restrict sums = get_row32(output, index) + start;
+            for (ptrdiff_t column = 0; column < length; column++) sums[column] += factor * values[column];
+        }
+    }
+}
+
 TARGET void EXECUTE(const struct instruction *instruction, ptrdiff_t step, ptrdiff_t first_item, ptrdiff_t end_item) {
     const struct matrix *output = &instruction->operands[0];
     int32_t parameter = instruction->parameters[0];
@@ -240,6 +256,7 @@ TARGET void EXECUTE(const struct instruction *instruction, ptrdiff_t step, ptrdi
         case MULTIPLY: multiply_panel(output, item, instruction->item_length); break;
         case MULTIPLY_TRANSPOSED: multiply_transposed_block(output, item); break;
         case APPLY_LAYER: run_layer_item(instruction, item); break;
+        case COMBINE_ROWS: combine_rows(output, item); break;
         case EVALUATE: evaluate_chunk(instruction, item); break;
         case QUANTIZE: quantize_block(output, item); break;
         case UPDATE: update_block(output, step, item, instruction->item_length); break;

@@ -244,6 +244,8 @@ TARGET static void apply_layer_panel(const struct instruction *instruction, ptrd
     subtract_winograd_terms(sums, &terms, output->row_count);
 #endif
     if (products->data) memcpy(get_row32(products, 0) + 2 * panel, &code_product, sizeof code_product);
+    for (ptrdiff_t row = 0; output[7].data && row < output->row_count; row++)
+        memcpy(get_row32(output + 7, row) + panel * PANEL_WIDTH, sums[row], sizeof sums[row]);
     int32_t minimum = instruction->parameters[0], leak_shift = instruction->parameters[2];
     for (ptrdiff_t row = 0; row < output->row_count; row++) {
         int16_t *target = get_row16(output, row) + panel * PANEL_WIDTH;

@@ -52,7 +52,7 @@ static int get_output_mask(int opcode) {
     case QUANTIZE: return 0x06;
     case UPDATE: return 0x63;
     case APPLY_GRADIENTS: return 0x03;
-    case APPLY_LAYER: return 0x65;
+    case APPLY_LAYER: return 0xe5;
     default: return 0x01;
     }
 }

@@ -43,6 +43,7 @@ static int is_delta_scale(int32_t scale) { return scale >= 0 && scale <= 1 << DE
 static int is_layer(const struct instruction *instruction) {
     const struct matrix *output = instruction->operands, *inputs = output + 1, *scratch = output + 2;
     const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5, *products = output + 6;
+    const struct matrix *accumulators = output + 7;
     ptrdiff_t batch_size = output->row_count, unit_count = output->column_count, input_count = inputs->column_count;
     return output->item_size == 2 && batch_size > 0 && batch_size <= MAXIMUM_BATCH_SIZE && unit_count % PANEL_WIDTH == 0 &&
            input_count > 0 && has_shape(inputs, 2, batch_size, input_count) && is_delta_scale(instruction->parameters[1]) &&
@@ -51,6 +52,7 @@ static int is_layer(const struct instruction *instruction) {
            (weights->data ? has_shape(weights, 4, input_count, unit_count) : packed->data != NULL) &&
            (!delta->data || is_like(delta, 4, weights) || is_like(delta, 1, weights)) &&
            (!packed->data || is_packed(packed, input_count, unit_count)) &&
+           (!accumulators->data || is_like(accumulators, 4, output)) &&
            (!products->data || (weights->data && delta->item_size == 1 && has_shape(products, 4, 1, 2 * unit_count / PANEL_WIDTH)));
 }
 
@@ -109,6 +111,11 @@ int validate_instruction(struct instruction *instruction) {
         instruction->item_count = instruction->setup_count + column_count / PANEL_WIDTH;
         instruction->cost = size * operands[1].column_count;
         return is_layer(instruction);
+    case COMBINE_ROWS:
+        instruction->item_count = divide_up(column_count, EXPRESSION_CHUNK_LENGTH);
+        instruction->cost = operands[2].row_count * column_count * ELEMENT_COST;
+        return output->item_size == 4 && has_shape(&operands[1], 4, row_count - 1, operands[2].row_count) && operands[2].data &&
+               operands[2].column_count == column_count;
     case MULTIPLY_TRANSPOSED:
         return are_factors(output, &operands[1], &operands[2]);
     case EVALUATE:
