@@ -151,11 +151,11 @@ static inline __attribute__((always_inline)) uint32_t add_codes(int32_t *restric
     uint32_t checksum = 0;
     int32_t negation = sign < 0 ? -1 : 0;
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
-        prefetch_later_block(sums + start);
+        if (sums) prefetch_later_block(sums + start);
         for (size_t index = start, end = start + get_block_length(start, count); index < end; index++) {
             int32_t contribution = scale_code(codes[index], factor);
             checksum += (uint32_t)contribution * get_checksum_multiplier(offset++, key);
-            sums[index] += (contribution ^ negation) - negation;
+            if (sums) sums[index] += (contribution ^ negation) - negation;
         }
     }
     return checksum;
@@ -164,8 +164,9 @@ static inline __attribute__((always_inline)) uint32_t add_codes(int32_t *restric
 CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, Delta delta, size_t count, uint32_t offset,
                                      int32_t factor, int shift, uint32_t key, int32_t sign) {
     CodeFactor code_factor;
-    if (sums && delta.item_size == 1 && find_code_factor(delta.step, factor, shift, &code_factor))
-        return add_codes(sums, (const int8_t *)delta.data, count, offset, code_factor, key, sign);
+    const int8_t *codes = (const int8_t *)delta.data;
+    if (delta.item_size == 1 && find_code_factor(delta.step, factor, shift, &code_factor)) /* Each call is specialized. */
+        return sums ? add_codes(sums, codes, count, offset, code_factor, key, sign) : add_codes(NULL, codes, count, offset, code_factor, key, sign);
     /* Any larger magnitude gives the same clamped contribution, so every quotient fits 32 bits. */
     int64_t saturating_value = factor ? ((int64_t)(CONTRIBUTION_LIMIT + 1) << shift) / factor + 1 : 0;
     int32_t maximum = saturating_value > INT32_MAX ? INT32_MAX : saturating_value;
