@@ -33,6 +33,10 @@ class RecoveryChecker:
         self._final_entry_hashes = [ZERO_DIGEST]  # By index.
         self._final_revisions = [pool.genesis]
 
+    @property
+    def final_revision_number(self) -> int:
+        return len(self._final_revisions) - 1
+
     def require(self, condition: object, kind: str, message: str) -> None:
         if not condition:
             asyncio.get_running_loop().report_violation(kind, message)

@@ -39,12 +39,14 @@ class RecoverySchedule:
         self._administrator_log = SimulatedLogFile()
         self._commands: list[tuple[Process, asyncio.Task]] = []
         self._snapshot: Snapshot | None = None
+        self._reader = Process("reader", SITE_HOST)
 
     async def run(self) -> None:
         compacted_size = 0 if self._scenario.has_frequent_snapshots else finality.MIN_COMPACTED_SIZE
         with replace_attributes([(finality, "MIN_COMPACTED_SIZE", compacted_size)]):
             self._pool.etcd.before_commit = self._checker.check_commit
             await self._pool.found_pool([site.name for site in self._sites], None)
+            self._world.observers.append(self._start_reader)
             for site in self._sites:
                 site.start()
             injector = FaultInjector(self._pool, self._scenario.faults)
@@ -52,6 +54,25 @@ class RecoverySchedule:
                 await self._run_outage(outage, self._scenario.outages[index + 1 :])
             await injector.end_faults()
             await self._run_final_round()
+
+    def _start_reader(self, event: Event) -> None:
+        if event.name in ("mode_adopting_log", "mode_resuming", "mode_serving"):
+            self._reader.start_task(self._read_chain())
+
+    async def _read_chain(self) -> None:
+        """A client without state never sees the chain go backward, except at a discontinuity."""
+        client, checker = create_client(self._pool, "admin"), self._checker
+        expected, discontinuity_count = checker.final_revision_number, len(checker.discontinuities)
+        with suppress(UnavailableError):
+            match self._world.random.randrange(3):
+                case 0:
+                    actual = (await client.get_head()).message.number
+                case 1:
+                    actual = len(await client.list_revisions()) - 1
+                case _:
+                    actual = max((item.message.head_revision for item in await client.list_results()), default=0)
+            is_current = actual >= expected or discontinuity_count != len(checker.discontinuities)
+            checker.require(is_current, "loss", f"a reader got revision {actual} as the head, expected {expected}")
 
     async def _wait_for_moment(self, moment: Moment) -> None:
         events: list[Event] = []

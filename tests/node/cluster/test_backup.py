@@ -220,17 +220,18 @@ async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, 
 
 
 async def test_pool_that_enters_a_recovery_during_a_backup_replaces_no_backup(pool_path, tmp_path, monkeypatch):
-    async def begin_recovery_before_history(client):
+    async def begin_recovery_after_history(client):
+        history = await fetch_history(client)
         async with open_metadata(cluster.get_node_directory(0)) as store:
             await begin_recovery(store)
-        return await fetch_history(client)
+        return history
 
     async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
         await pool.run_round(1)
         pool.disconnect_witnesses()
-        monkeypatch.setattr(backup_module, "fetch_history", begin_recovery_before_history)
+        monkeypatch.setattr(backup_module, "fetch_history", begin_recovery_after_history)
         with pytest.raises(CoframeError, match="is unchanged"):
             await write_backup(pool.administrator, tmp_path / "backup")
         assert Backup(tmp_path / "backup").manifest == previous
@@ -272,7 +273,7 @@ async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backu
         shutil.rmtree(pool_path / "node-0")
         snapshot_path.rename(pool_path / "node-0")
         cluster.start()
-        assert (await pool.administrator.list_revisions())[-1].message.number == 1
+        assert (await pool.wait_for_recovery("a")).backup_revision == 1
         previous = Backup(tmp_path / backup_name).manifest
         async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=0)) as client:
             with pytest.raises(CoframeError, match="read-only"):

@@ -87,7 +87,7 @@ async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool,
             await run_command(cluster.directory, "reconcile", "--wait-s", 0)
         for _ in ("while the pool waits for the site", "after it has resumed"):
             with nullcontext() if is_reinstated else expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
-                await pool.sites["a"].pool.list_revisions()
+                await pool.sites["a"].pool.get_round()
             await recover_pool(pool, "a")
         assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
         assert (await pool.administrator.get_head()).message == head.message

@@ -80,8 +80,7 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
             await pool.wait_for_finality()
 
         async with restore_cluster(pool):
-            await pool.wait_for_recovery("ab")
-            assert (await administrator.list_revisions())[-1].message.number == 1
+            assert (await pool.wait_for_recovery("ab")).backup_revision == 1
             pool.connect_witnesses("a")
             # Only the site's log shows that c, which was enrolled after the backup, may hold a later revision.
             assert (await pool.wait_for_recovery("bc")).missing_site_count == 1

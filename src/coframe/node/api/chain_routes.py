@@ -35,7 +35,7 @@ def _get_page(call: Call) -> tuple[int, int]:
 
 
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
-    await call.context.ledger.log.require_serving()  # The disks may be old, and a client without state cannot tell.
+    await call.context.ledger.log.require_known_head()
     head = await call.context.ledger.find_final_head(await call.context.view.refresh())
     return call.context.runtime.keys.signer.sign_message(head)
 
@@ -61,7 +61,9 @@ async def get_next_round(call: Call, caller: Member) -> NextRound:
 
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
-    revisions = await call.context.ledger.list_revisions(*_get_page(call))
+    start, limit = _get_page(call)
+    await call.context.ledger.log.require_known_head()
+    revisions = await call.context.ledger.list_revisions(start, limit)
     final_number = await call.context.ledger.log.limit_to_final(revisions[-1].number if revisions else 0)
     revisions = [revision for revision in revisions if revision.number <= final_number]
     return list(map(call.context.runtime.keys.signer.sign_message, revisions))
@@ -69,6 +71,7 @@ async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
 
 async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
     start, limit = _get_page(call)
+    await call.context.ledger.log.require_known_head()
     results = await call.context.ledger.list_results(max(start, 1), limit)
     final_number = await call.context.ledger.log.limit_to_final(results[-1].head_revision if results else 0)
     results = [result for result in results if result.head_revision <= final_number]

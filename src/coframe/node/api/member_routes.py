@@ -129,6 +129,8 @@ async def put_settings(call: Call, _: Member) -> PoolSettings:
     if await _hold_pause(call, settings):
         return settings
     await call.context.ledger.log.require_serving()
+    if settings.revert_to is not None:
+        await call.context.ledger.log.require_known_head()
     head = await call.context.ledger.find_final_head(await call.context.view.refresh())
     if settings.revert_to is not None:
         if settings.revert_to > head.number:

@@ -46,6 +46,7 @@ class PendingRevision(Message, frozen=True):
     number: Count
     index: Count  # It is final once this entry is.
     time_ms: Count  # Unix time of its commit; for the status only.
+    is_recovered: bool = False  # It may have been final before the last recovery, so clients may have seen it.
 
 
 class LogState(Message, frozen=True):
@@ -62,6 +63,11 @@ class LogState(Message, frozen=True):
     @property
     def is_serving(self) -> bool:
         return isinstance(self.mode, Serving)
+
+    @property
+    def is_head_known(self) -> bool:
+        """Whether no client can have seen a later revision than ``final_revision``."""
+        return self.is_serving and not (self.pending is not None and self.pending.is_recovered)
 
     @property
     def awaits_first_sites(self) -> bool:

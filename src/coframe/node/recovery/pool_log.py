@@ -100,6 +100,11 @@ class PoolLog:
             raise RecoveringError
         return state
 
+    async def require_known_head(self) -> None:
+        """Call this before a read that says where the chain ends, which a client without state cannot check."""
+        if not (await self.refresh()).is_head_known:
+            raise RecoveringError
+
     async def limit_to_final(self, revision_number: int) -> int:
         """Return ``revision_number`` if that revision is final, or else the number of the newest final one."""
         if self._state is not None and revision_number <= self._state.final_revision:

@@ -250,6 +250,8 @@ class Recovery:
         is_final = head.number <= final_revision or head.number in replayed.final_revisions
         is_final |= round_state.round_number > head.round_number or state.tail.epoch is None
         is_final |= head.version < FIRST_LOGGED_VERSION
+        is_final |= any(item.message.revision_hash == hash_message(head) for item in updated.tail.discontinuities)
+        has_sites = any(change.witnesses.names for change in await self._log.read_witnesses(state))
         is_unlogged = state.unlogged_revision is not None and head.version < FIRST_LOGGED_VERSION
         is_rewrite = changes is not None and (
             changes.kept_round_count < stored.ended_round_number or round_state.position <= stored.position
@@ -257,7 +259,7 @@ class Recovery:
         updated = replace(
             updated,
             final_revision=head.number - (not is_final),
-            pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms()),
+            pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms(), has_sites),
             witness_version=updated.sequence + 1,
             unlogged_revision=head.number if is_unlogged else None,
             rewrite_count=updated.rewrite_count + (is_rewrite and round_state != stored),

@@ -39,6 +39,8 @@ async def read_recovery_status(
     elif state.is_serving and state.pending and get_unix_time_ms() > state.pending.time_ms + FINALITY_GRACE_PERIOD_MS:
         status = replace(status, state="awaiting_acknowledgments")
         missing = await _find_missing_acknowledgments(metadata, ledger, records, state, state.pending.index)
+    elif state.is_serving and not state.is_head_known:
+        status = replace(status, state="awaiting_acknowledgments")  # The sites that have promised are storing it.
     if missing is None:
         return status
     return replace(
