@@ -80,7 +80,7 @@ class SimulatedContext:
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)
 
     def evaluate_gates(
-        self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None, _: int
+        self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None, thread_count: int
     ) -> Verdict:
         self._inject_error(payload)
         return self._run_gates(commitment, payload, partial_sum)
@@ -95,10 +95,14 @@ class SimulatedContext:
             return Verdict(Refusal(Reason.RESIDUAL_LIMIT, "the residual exceeds the limit"))
         measurements = Measurements(0, 0, 0, 0, weight=1, checksum=int(decode_delta(payload).sum()))
         if partial_sum is not None:
-            self.add_delta(commitment, payload, measurements, partial_sum)
+            self._add_payload(commitment, payload, partial_sum, 1)
         return Verdict(None, measurements)
 
     def add_delta(self, commitment: Commitment, payload: bytes, _: Measurements, partial_sum: SimulatedSum, sign=1):
+        self._world.record_event("delta_restored" if sign > 0 else "delta_removed", site=commitment.participant)
+        self._add_payload(commitment, payload, partial_sum, sign)
+
+    def _add_payload(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum, sign: int) -> None:
         self._world.record_event("delta_added", round=commitment.round_number, site=commitment.participant, sign=sign)
         if partial_sum.round_number != commitment.round_number:
             message = f"the sum of round {partial_sum.round_number} got a delta of round {commitment.round_number}"

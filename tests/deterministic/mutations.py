@@ -10,7 +10,9 @@ from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.active_round import RoundFollower
+from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
+from coframe.node.rounds.cross_check import CrossCheck
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
@@ -127,7 +129,13 @@ PLANTED_DEFECTS = {
         ],
     ),
     "no_adoption": Mutation(
-        "progress", 23, [Edit(Evaluator, "_select_participant", {"self._table.queues.items()": "()"})]
+        "progress",
+        23,
+        [
+            Edit(CheckerSelection, "_update_selection", {"self._peers.node_index not in available": "self.nodes"}),
+            Edit(CrossCheck, "_hedge_overdue_results", {"is_hedged = True": "is_hedged = False"}),
+            Edit(Evaluator, "_adopt_stalled_slots", {"self._table.queues.items()": "()"}),
+        ],
     ),
 }
 MUTATIONS = REVERTED_FIXES | PLANTED_DEFECTS

@@ -18,6 +18,7 @@ from tests.deterministic.world import Event, World, poll_until
 
 NODE_COUNT = 7
 FAILED_NODES = (0, 1, 2)
+ONE_REGION, THREE_REGIONS = "aaaaaaa", "aaabbcc"
 # Assumed, for the full preset.
 JOB_DURATIONS_S = {"evaluate_submission": 0.15, "evaluate_gates": 0.15, "add_delta": 0.1}
 MAX_READ_S = 0.06
@@ -30,7 +31,7 @@ class _ModelWorld(World):
         return JOB_DURATIONS_S.get(name, 0.02) * self.random.uniform(0.8, 1.2)
 
 
-def run_node_loss(seed: int, fault_name: str, site_count: int) -> Run:
+def run_node_loss(seed: int, fault_name: str, site_count: int, regions: str = ONE_REGION) -> Run:
     """``fault_name`` is a method of ``FaultInjector``. The failed nodes include the publisher and etcd's leader."""
     world = _ModelWorld(seed, NODE_COUNT)
     world.latency_s = 0.003
@@ -54,7 +55,9 @@ def run_node_loss(seed: int, fault_name: str, site_count: int) -> Run:
             await poll_until(lambda: checker.reports, math.inf)
 
     policy, behaviors = RoundPolicy(site_count, interval_ms=0), (Behavior.HONEST,) * site_count
-    scenario = Scenario("", NODE_COUNT, 1, FORMAT_VERSION, policy, behaviors, (), site_count / DELTAS_PER_S, 4)
+    scenario = Scenario(
+        "", NODE_COUNT, 1, FORMAT_VERSION, policy, behaviors, (), site_count / DELTAS_PER_S, 4, tuple(regions)
+    )
     return run_scenario(world, scenario, run_round)
 
 

@@ -46,7 +46,7 @@ class Profile:
 
     faults: tuple[str, ...]  # Each starts shortly after an event of the trace that is one of ``triggers``.
     initial_faults: tuple[str, ...] = ()  # Most of these start with the first round, on the same nodes, and last long.
-    triggers: tuple[str, ...] = (*STEP_TRIGGERS, "adjust_requested")
+    triggers: tuple[str, ...] = (*STEP_TRIGGERS, "delta_restored")
     extra_behaviors: tuple[Behavior, ...] = ()
     majority_probability: float = 0.15
     loses_sum: bool = False  # Whether a node restarts just after it has recorded a verdict.
@@ -61,7 +61,7 @@ PROFILES = {
     "sums": Profile(
         ("cut_power", "isolate_node", "abort_round"),
         ("slow_reads",),
-        ("adjust_requested",),
+        ("delta_restored",),
         majority_probability=0.3,
         loses_sum=True,
     ),

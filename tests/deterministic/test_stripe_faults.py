@@ -77,7 +77,6 @@ def test_bit_flip_during_an_evaluation_is_not_published(intact_count):
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
 def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published():
     run_gates = SimulatedContext._run_gates
 

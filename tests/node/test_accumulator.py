@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from coframe.aggregation.partial_sum import Stripe
 from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, Accumulator, SumThreads
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.errors import UnavailableError
 from coframe.protocol.gate_config import Measurements
-from coframe.protocol.rounds import Refusal, Submission, Verdict
+from coframe.protocol.rounds import Submission, Verdict
 from tests.node import test_ledger
 
 PAYLOAD = b"payload"
@@ -34,7 +34,7 @@ class Stages:
         self.may_read, self.may_add = asyncio.Event(), Event()
         self.is_reading, self.is_adding, self.added_count = asyncio.Event(), Event(), 0
         self.is_payload_lost = False
-        self.accumulator = Accumulator(self, self, self, SumThreads(1, 1))
+        self.accumulator = Accumulator(self, self, self, SumThreads(1, 1), lambda: True)
 
     async def get(self, _blob):
         self.is_reading.set()
@@ -43,7 +43,7 @@ class Stages:
             raise UnavailableError("the payload is lost")
         return PAYLOAD
 
-    def evaluate_gates(self, _commitment, _payload, partial_sum, _thread_count):
+    def evaluate_gates(self, _commitment, _payload, partial_sum, thread_count):
         self.added_count += partial_sum is not None
         return SHARE[0].verdict
 
@@ -91,25 +91,33 @@ async def create_gated_stages():
     stages = Stages()
     stages.may_read.set()
     stages.may_add.set()
-    await stages.accumulator.evaluate_gates(build_slot("site"), lambda: True, 1)
-    assert (stages.added_count, stages.accumulator.contributor_count) == (1, 0)
+    await stages.accumulator.evaluate_gates(SHARE[0].commitment.message, PAYLOAD, 1)
+    assert stages.added_count == 1
     return stages
 
 
-async def test_a_gated_delta_is_not_added_again_after_its_audit():
+@pytest.mark.parametrize("gate_verdict", [SHARE[0].verdict, None])
+async def test_a_gated_delta_is_not_added_again_after_its_audit(gate_verdict):
     stages = await create_gated_stages()
-    assert await stages.accumulator.evaluate_slot(build_slot("site"), lambda: True, 1) == SHARE[0].verdict
+    verdict = await stages.accumulator.evaluate_slot(build_slot("site"), PAYLOAD, (), 1, gate_verdict, is_summed=True)
     await stages.accumulator.export_stripe(SHARE, Stripe(0, 1))
-    assert (stages.added_count, stages.accumulator.contributor_count) == (1, 1)
+    assert (verdict, stages.added_count) == (SHARE[0].verdict, 1)
 
 
 @pytest.mark.parametrize(
-    ("verdict", "expected_count"), [(None, 1), (SHARE[0].verdict, 1), (Verdict(Refusal(Reason.AUDIT_FAILED, "")), 0)]
+    ("share", "scope", "expected_count"), [([], set(), 1), (SHARE, {"site"}, 1), ([], {"site"}, 0)]
 )
-async def test_a_gated_delta_is_removed_once_it_is_refused(verdict, expected_count):
+async def test_a_gated_delta_is_removed_once_it_is_refused(share, scope, expected_count):
     stages = await create_gated_stages()
-    await stages.accumulator.remove_refused_deltas({"site": replace(build_slot("site"), verdict=verdict)})
+    await stages.accumulator.adjust_sum(share, scope)
     assert stages.added_count == expected_count
+
+
+async def test_a_sum_with_an_outvoted_weight_is_rebuilt():
+    stages = await create_gated_stages()
+    share = [replace(SHARE[0], verdict=Verdict(None, Measurements(0, 0, 0, 0, weight=2)))]
+    await stages.accumulator.adjust_sum(share, {"site"})
+    assert (stages.accumulator.clear_count, stages.is_adding.is_set(), stages.added_count) == (1, True, 1)
 
 
 async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():

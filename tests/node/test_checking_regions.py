@@ -39,3 +39,9 @@ def test_deltas_are_spread_evenly_and_only_those_of_a_lost_node_move():
     assert all(260 < count < 340 for count in Counter(before).values())
     assert all(first in (1, second) for first, second in zip(before, after, strict=True))
     assert {select_evaluator(slot, (5, 6)) for slot in slots} == {6}
+
+
+def test_the_two_regions_that_are_closest_to_each_other_check():
+    distances_s = {0: 0.25 + 0.18, 1: 0.25 + 0.07, 2: 0.18 + 0.07}
+    candidates = {index: Candidate(str(index), distance_s=distance_s) for index, distance_s in distances_s.items()}
+    assert list(rank_regions(candidates).values()) == [(2,), (1,), (0,)]

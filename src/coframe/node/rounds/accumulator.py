@@ -6,7 +6,7 @@ So it may take a delta that has passed the gates while its site still answers th
 
 import asyncio
 import os
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -19,14 +19,14 @@ from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.node.rounds.fills import FillReader
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Commitment, Submission, Verdict
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.scheduling import await_all
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
-PREFETCH_BYTES = 96 << 20  # Payloads that a rebuild fetches while its threads are busy.
+PREFETCH_BYTES = 96 << 20  # Payloads that are fetched while the threads are busy.
 MAX_PREFETCH_COUNT = 16
 # Evaluations yield to uploads, with a quarter of their share of a busy core. With less, a preempted thread that holds
 # the GIL would stall the event loop for longer.
@@ -34,6 +34,10 @@ EVALUATOR_NICENESS = 6
 
 Sign = Literal[1, -1]
 T = TypeVar("T")
+
+
+def count_prefetched_payloads(payload_size: int) -> int:
+    return min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size)
 
 
 def _lower_thread_priority() -> None:
@@ -46,6 +50,7 @@ class SumThreads:
     """A node's threads for evaluations, and separate ones that add and export, so that a rebuild overlaps them."""
 
     def __init__(self, evaluator_count: int, core_count: int) -> None:
+        self.evaluator_count, self.core_count = evaluator_count, core_count
         # An evaluation can use several cores, but an addition uses one.
         self.adder_count = max(evaluator_count, min(2 * evaluator_count, core_count))
         self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator", _lower_thread_priority)
@@ -53,24 +58,29 @@ class SumThreads:
 
 
 class Accumulator:
-    def __init__(self, context: RoundContext, partial_sum: PartialSum, blobs: BlobStore, threads: SumThreads) -> None:
+    def __init__(
+        self,
+        context: RoundContext,
+        partial_sum: PartialSum,
+        blobs: BlobStore,
+        threads: SumThreads,
+        is_cross_checked: Callable[[], bool],
+    ) -> None:
+        """Unless ``is_cross_checked`` says that another region checks the verdicts, the node repeats each one."""
         self.context = context
         self.partial_sum = partial_sum
+        self.threads = threads
         self.fill_reader = FillReader(context, blobs)
-        self._confirmer = VerdictConfirmer(context, partial_sum)
+        self.clear_count = 0
         self._blobs = blobs
-        self._threads = threads
+        self._is_cross_checked = is_cross_checked
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
-        self._gate_verdicts: dict[str, Verdict] = {}  # Of deltas that are not known to have passed their audits.
-        self._running: list[str | None] = []  # The participant of each job that a thread has or awaits.
+        self._running: list[str | None] = []  # The participant of each job that uses the sum, or awaits a thread.
         self._changes = Notifier()
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
+        self._is_damaged = False  # The sum differs from ``_contributions``, and takes nothing until it is cleared.
         self._is_sealed = False
         self._is_released = False
-
-    @property
-    def contributor_count(self) -> int:
-        return len(self._contributions.keys() - self._gate_verdicts.keys())
 
     @property
     def is_idle(self) -> bool:
@@ -106,67 +116,79 @@ class Accumulator:
         self._running.append(participant)
         return await asyncio.shield(start_task(run_function()))
 
-    async def evaluate_gates(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> None:
-        """Do the part of ``evaluate_slot`` that needs no answer."""
+    async def evaluate_gates(self, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
+        """Do the part of ``evaluate_slot`` that needs no answer, with the addition. The slot must be pending."""
+        partial_sum = self._get_sum_for(commitment)
+        if self._is_cross_checked():
+            evaluate = partial(self.context.evaluate_gates, commitment, payload, partial_sum, thread_count)
+            return await self._run_evaluation(commitment, evaluate, partial_sum)
+        confirmer = VerdictConfirmer(self.context, partial_sum)
+        evaluate = partial(confirmer.evaluate_gates, commitment, payload, thread_count)
+        return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
+
+    async def evaluate_slot(
+        self,
+        slot: Slot,
+        payload: Bytes,
+        answers: Sequence[Bytes],
+        thread_count: int,
+        gate_verdict: Verdict | None,
+        is_summed: bool,
+    ) -> Verdict:
+        """Audit, align and gate the delta. ``is_summed`` adds it if it is accepted, and needs a pending slot."""
         commitment = slot.commitment.message
-        payload = await self._blobs.get(commitment.payload)
-        if self._is_sealed or not is_needed():
-            return
+        partial_sum = self._get_sum_for(commitment) if is_summed and gate_verdict is None else None
+        if self._is_cross_checked():
+            arguments = commitment, payload, answers, partial_sum, thread_count, gate_verdict
+            evaluate = partial(self.context.evaluate_submission, *arguments)
+            return await self._run_evaluation(commitment, evaluate, partial_sum)
+        confirmer = VerdictConfirmer(self.context, partial_sum)
+        evaluate = partial(confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict)
+        return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
 
-        def record_gate_verdict(verdict: Verdict) -> None:
-            self._gate_verdicts[commitment.participant] = verdict
-            self._record_contribution(commitment, verdict)
+    def _get_sum_for(self, commitment: Commitment) -> PartialSum | None:
+        is_closed = self._is_sealed or self._is_damaged or commitment.participant in self._contributions
+        return None if is_closed else self.partial_sum
 
-        evaluate = partial(self._confirmer.evaluate_gates, commitment, payload, thread_count)
-        await self._run_in_thread(self._threads.evaluators, evaluate, record_gate_verdict, commitment.participant)
+    async def _run_evaluation(
+        self,
+        commitment: Commitment,
+        evaluate: Callable[[], Verdict],
+        partial_sum: PartialSum | None,
+        confirmer: VerdictConfirmer | None = None,
+    ) -> Verdict:
+        def record_contribution(verdict: Verdict) -> None:
+            if verdict.refusal is None and verdict.measurements is not None:
+                self._contributions[commitment.participant] = commitment, verdict.measurements
+                reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
 
-    async def evaluate_slot(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> Verdict | None:
-        """Audit, align and gate the delta, and add it if it is accepted. Returns None if ``is_needed`` turns false."""
-        commitment = slot.commitment.message
-        payload, *answers = await asyncio.gather(*map(self._blobs.get, (commitment.payload, *slot.answers)))
-        if self._is_sealed or not is_needed():
-            return None
-        gate_verdict = self._gate_verdicts.get(commitment.participant)
-
-        def record_verdict(verdict: Verdict) -> None:
-            if gate_verdict is None:
-                self._record_contribution(commitment, verdict)
-            elif verdict.refusal is None:
-                self._gate_verdicts.pop(commitment.participant, None)
-
-        evaluate = partial(self._confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict)
-        return await self._run_in_thread(self._threads.evaluators, evaluate, record_verdict, commitment.participant)
-
-    def _record_contribution(self, commitment: Commitment, verdict: Verdict) -> None:
-        if verdict.refusal is None and verdict.measurements is not None:
-            self._contributions[commitment.participant] = commitment, verdict.measurements
-            reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
-
-    async def remove_refused_deltas(self, slots: Mapping[str, Slot]) -> None:
-        """Remove the deltas that ``evaluate_gates`` added and ``slots`` refuse, so that publication need not."""
-        decided = [name for name in self._gate_verdicts if slots[name].verdict is not None]
-        if refused := {name for name in decided if not slots[name].is_accepted}:
-            await self.adjust_sum((), refused)
-        for name in decided:
-            self._gate_verdicts.pop(name, None)
+        if partial_sum is None:
+            return await asyncio.get_running_loop().run_in_executor(self.threads.evaluators, evaluate)
+        try:
+            return await self._run_in_thread(
+                self.threads.evaluators, evaluate, record_contribution, commitment.participant
+            )
+        finally:
+            self._is_damaged |= confirmer is not None and confirmer.is_sum_damaged
 
     async def list_contributors(self) -> list[str]:
         async with self._lock:
             return list(self._contributions)
 
     async def adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
-        """Of the participants in ``scope``, make the sum hold exactly those of ``share``."""
+        """Of the participants in ``scope``, which have verdicts, make the sum hold exactly those of ``share``.
+
+        It does nothing after an export, whose share has precedence. It may clear the sum, which ``clear_count`` shows.
+        """
         async with self._lock:
-            await self._adjust_sum(share, scope)
+            if not self._is_sealed:
+                await self._adjust_sum(share, scope)
 
     async def export_stripe(self, share: Sequence[Submission], stripe: Stripe) -> Bytes:
-        """Export a sum of exactly ``share``. The round must be sealed: no evaluation starts after this."""
+        """Export a sum of exactly ``share``. The round must be sealed: no evaluation adds after this."""
         self._is_sealed = True
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
-            if self._confirmer.is_sum_damaged:
-                await self._clear_sum()
-                self._confirmer.is_sum_damaged = False
             try:
                 await self._adjust_sum(share, set(self._contributions))
             except CoframeError:
@@ -174,15 +196,21 @@ class Accumulator:
                 if self._contributions.keys() - {submission.participant for submission in share}:
                     await self._clear_sum()
                 raise
-            return await self._run_in_thread(self._threads.adders, partial(self.partial_sum.export_stripe, stripe))
+            return await self._run_in_thread(self.threads.adders, partial(self.partial_sum.export_stripe, stripe))
 
     async def clear_sum(self) -> None:
         async with self._lock:
             await self._clear_sum()
 
     async def _clear_sum(self) -> None:
+        def record_clearing(_: object) -> None:
+            self._contributions.clear()
+            self._is_damaged = False
+            self.clear_count += 1
+
+        self._is_damaged = True
         await self._changes.wait_until(lambda: self.is_idle)
-        await self._run_in_thread(self._threads.adders, self.partial_sum.clear, lambda _: self._contributions.clear())
+        await self._run_in_thread(self.threads.adders, self.partial_sum.clear, record_clearing)
 
     async def _adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         await self._changes.wait_until(lambda: scope.isdisjoint(self._running))
@@ -191,13 +219,16 @@ class Accumulator:
             for submission in share
             if (measurements := submission.verdict.measurements) is not None
         }
+        # What an outvoted evaluation has added cannot be computed again, and so cannot be subtracted.
+        if self._is_damaged or any(self._contributions.get(name, entry) != entry for name, entry in expected.items()):
+            await self._clear_sum()
         changes: list[tuple[Commitment, Measurements, Sign]] = []
         changes += [(*expected[name], 1) for name in expected if name not in self._contributions]
         changes += [
-            (*entry, -1) for name, entry in self._contributions.items() if name in scope and name not in expected
+            (*self._contributions[name], -1) for name in sorted(scope - expected.keys()) if name in self._contributions
         ]
         payload_size = max((commitment.payload_size for commitment, _, _ in changes), default=1)
-        buffers = asyncio.Semaphore(self._threads.adder_count + min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size))
+        buffers = asyncio.Semaphore(self.threads.adder_count + count_prefetched_payloads(payload_size))
 
         async def apply_change(change: tuple[Commitment, Measurements, Sign]) -> None:
             async with buffers:
@@ -215,4 +246,8 @@ class Accumulator:
 
         payload = await self._blobs.get(commitment.payload)
         add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign=sign)
-        await self._run_in_thread(self._threads.adders, add, record_change, commitment.participant)
+        try:
+            await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)
+        except IntegrityError:
+            self._is_damaged = True
+            raise

@@ -4,8 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import structlog
+from aiohttp import web
 from msgspec.structs import replace
 
 from coframe.aggregation.context import RoundContext
@@ -16,11 +18,15 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
+from coframe.node.control import ControlClient
+from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
+from coframe.node.rounds.cross_check import Attestations, CrossCheck
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import NodeProgress, Peers
+from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
@@ -28,7 +34,7 @@ from coframe.node.settings import count_node_cores
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import FORMAT_VERSION, decode_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
@@ -45,6 +51,7 @@ class ActiveRound:
     table: SlotTable
     accumulator: Accumulator
     checkers: CheckerSelection
+    cross_check: CrossCheck
 
 
 def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
@@ -61,6 +68,7 @@ class RoundFollower:
     def __init__(
         self,
         runtime: NodeRuntime,
+        control: ControlClient,
         ledger: Ledger,
         view: RoundView,
         records: Records,
@@ -68,22 +76,34 @@ class RoundFollower:
         notify: Callable[[], None],
     ) -> None:
         self._blobs = runtime.blobs
+        self._keys = runtime.keys
+        self._control = control
         self._ledger = ledger
         self._view = view
         self._records = records
         self._peers = peers
         self._notify = notify
-        self._thread_count = runtime.settings.evaluator_thread_count
-        self._core_count = count_node_cores(runtime.settings, count_available_cores())
-        self._threads = SumThreads(self._thread_count, self._core_count)
-        self._loader = ContextLoader(
-            runtime.blobs.get, lambda create: asyncio.to_thread(create_confirmed_context, create)
-        )
+        core_count = count_node_cores(runtime.settings, count_available_cores())
+        self._threads = SumThreads(runtime.settings.evaluator_thread_count, core_count)
+        self._loader = ContextLoader(runtime.blobs.get, self._create_context)
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()
         self.checkers = CheckerSelection(runtime.keys, runtime.metadata, view, peers)
         self.active: ActiveRound | None = None
+
+    def _is_cross_checked(self) -> bool:
+        return self.checkers.region_count > 1
+
+    async def _create_context(self, create: Callable[[], RoundContext]) -> RoundContext:
+        return await asyncio.to_thread(
+            create if self._is_cross_checked() else partial(create_confirmed_context, create)
+        )
+
+    async def handle_attestations(self, request: web.Request) -> web.Response:
+        attestations = decode_message(await request.read(), Attestations)
+        (await self.wait_for_round(attestations.round_number)).cross_check.receive_attestations(attestations)
+        return build_reply(True)
 
     async def wait_for_round(self, round_number: int) -> ActiveRound:
         def is_active_or_ended() -> bool:
@@ -128,19 +148,22 @@ class RoundFollower:
         self._notify()
         active = self.active
         evaluator = Evaluator(
-            self._ledger,
             self._blobs,
             self._peers,
+            self.checkers,
             active.table,
             active.accumulator,
-            self._core_count,
+            active.cross_check,
             lambda: 1000 * active.clock.get_time() >= active.timer.budget.audit_cutoff_ms,
         )
+        keeper = ShareKeeper(self._peers.node_index, self.checkers, active.table, active.accumulator)
         await run_until_first(
             active.table.run(),
             active.clock.run(),
             active.clock.save_checkpoints(self._ledger),
-            evaluator.run(self._thread_count),
+            evaluator.run(),
+            active.cross_check.run(),
+            keeper.run(),
             self._report_progress(active, evaluator),
         )
         return False
@@ -150,7 +173,6 @@ class RoundFollower:
             self._peers.progress = NodeProgress(
                 active.record.round_number,
                 int(1000 * active.clock.get_time()),
-                active.accumulator.contributor_count,
                 evaluator.list_failed_participants(),
                 int(1000 * active.timer.stall_s),
                 int(1000 * active.timer.get_upload_credit(active.clock.get_time())),
@@ -179,6 +201,8 @@ class RoundFollower:
             if slot.is_pending:
                 clock.record_stored_submission()
 
-        table = SlotTable(self._ledger, round_number, len(roster.public_keys), record_slot, self._notify)
-        accumulator = Accumulator(context, partial_sum, self._blobs, self._threads)
-        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers)
+        table = SlotTable(self._ledger, round_number, len(roster.public_keys), self._notify)
+        table.listeners.append(record_slot)
+        cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
+        accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
+        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers, cross_check)

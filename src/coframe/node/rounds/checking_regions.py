@@ -40,6 +40,7 @@ class Fitness(IntEnum):
 class Candidate(NamedTuple):
     region: str
     fitness: Fitness = Fitness.WORKING
+    distance_s: float = 0.0  # The sum of its round trips to the other nodes.
 
 
 def rank_regions(candidates: Mapping[int, Candidate], current_nodes: Collection[int] = ()) -> RegionNodes:
@@ -56,7 +57,7 @@ def rank_regions(candidates: Mapping[int, Candidate], current_nodes: Collection[
         }
         best_key = min(keys.values())
         nodes = tuple(index for index, key in keys.items() if key == best_key)
-        ranked.append((best_key, -len(nodes), nodes, region))
+        ranked.append((best_key, -len(nodes), candidates[nodes[0]].distance_s, nodes, region))
     return {region: nodes for *_, nodes, region in sorted(ranked)}
 
 
@@ -87,19 +88,19 @@ class CheckerSelection:
     @property
     def region_count(self) -> int:
         """The number of regions whose results must agree."""
-        chain = self._keys.trust_root.chain
-        return chain.key_set.message.region_threshold if chain else 1
+        return self._keys.trust_root.region_threshold
 
     def get_region(self, node_index: int) -> str:
         """If one region's result suffices, all nodes share the work as if they were in one region."""
-        if (chain := self._keys.trust_root.chain) is None or self.region_count == 1:
-            return ""
-        certificates = chain.key_set.message.nodes
-        return certificates[node_index].region if node_index < len(certificates) else ""
+        return self._keys.trust_root.get_region(node_index) if self.region_count > 1 else ""
 
     def list_evaluators(self, slot: Slot) -> list[int]:
         """Return the slot's node in each checking region."""
         return [select_evaluator(slot, nodes) for nodes in self.regions.values()]
+
+    async def wait_for_other_nodes(self) -> None:
+        nodes = self.nodes
+        await self.changes.wait_until(lambda: self.nodes != nodes)
 
     def get_held_nodes(self, round_number: int) -> tuple[int, ...]:
         """Return what this node's heartbeat tells the others to follow."""
@@ -146,7 +147,7 @@ class CheckerSelection:
         available, working = self._peers.get_available_nodes(), self._peers.get_working_nodes()
         if self._peers.node_index not in available:
             return  # Its view of the other nodes says nothing about them.
-        state = self._view.state
+        state, health = self._view.state, self._peers.get_health_view()
         is_held = state.phase != "ended" and state.round_number == self._started_round_number
         selections = (
             self.get_held_nodes(state.round_number) if index == self._peers.node_index else item.progress.checking_nodes
@@ -154,7 +155,11 @@ class CheckerSelection:
             if is_held and item.progress.round_number == state.round_number
         )
         candidates = {
-            index: Candidate(self.get_region(index), self._get_fitness(index, index in working))
+            index: Candidate(
+                self.get_region(index),
+                self._get_fitness(index, index in working),
+                sum(health.get_round_trip_s(other, index) for other in available),
+            )
             for index, heartbeat in available.items()
             if heartbeat.has_certified_key or self.region_count == 1
         }

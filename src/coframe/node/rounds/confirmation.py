@@ -22,7 +22,7 @@ class VerdictConfirmer:
     The second one checks the first one's matrix products, and repeats every other step of the gates.
     """
 
-    def __init__(self, context: RoundContext, partial_sum: PartialSum) -> None:
+    def __init__(self, context: RoundContext, partial_sum: PartialSum | None) -> None:
         self._context, self._partial_sum = context, partial_sum
         self.is_sum_damaged = False  # The sum holds the contribution of a discarded verdict.
 

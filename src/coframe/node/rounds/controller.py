@@ -14,7 +14,6 @@ from msgspec import UNSET
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
-from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
@@ -117,7 +116,7 @@ class Controller:
         if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
             message = "an administrator revoked or replaced the site's key before it had answered every challenge"
             verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))
-        await record_verdict(self._ledger, active.table, slot, verdict)
+        await active.table.record_verdict(slot, verdict)
 
     def _release_publication(self) -> None:
         """The other nodes no longer wait for this one's attempt."""

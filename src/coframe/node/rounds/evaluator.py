@@ -1,228 +1,286 @@
-"""Gives each fully answered delta its verdict, on the node that received it or on one that adopts it.
+"""Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
-A thread without such a delta runs the gates on one that its site is still answering for, which leaves only the audit.
+A thread without a fully answered delta runs the gates on one that its site is still answering for, which leaves only
+the audit.
 """
 
 import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
-from functools import partial
-from itertools import islice
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import count, islice
 
 import structlog
-from msgspec.structs import replace
+from msgspec import UNSET
 
 from coframe.aggregation.input_checksum import ChangedInputError
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
-from coframe.node.rounds.accumulator import Accumulator
+from coframe.concurrency.tasks import Notifier, run_until_first, start_task
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.node.rounds.accumulator import PREFETCH_BYTES, Accumulator, count_prefetched_payloads
+from coframe.node.rounds.checking_regions import CheckerSelection
+from coframe.node.rounds.cross_check import RETRY_DELAY_S, CrossCheck
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
-from coframe.node.state.ledger import Ledger, Slot
-from coframe.protocol.errors import CoframeError, Reason, UnavailableError
+from coframe.node.state.ledger import Slot
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.blobs import BlobStore
-from coframe.storage.clock import get_unix_time_ms
-from coframe.storage.crash_points import CrashPoint, reach_crash_point
+from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 MAX_THREADS_PER_DELTA = 8
-ADOPTION_SCAN_LENGTH = 64  # An idle thread looks at this many deltas of each working node.
-HEDGING_FACTOR = 4  # A delta is evaluated again elsewhere after this many times the usual duration.
+MAX_ADOPTION_COUNT = 64  # From one queue that stands still.
 MAX_FAILURE_COUNT = 3  # On one node, for one delta.
-RETRY_DELAY_S = 2 * HEARTBEAT_INTERVAL_S
+URGENT, ANSWERED, UNANSWERED = range(3)  # The priorities of the deltas.
 
 logger = structlog.get_logger()
 
 
-async def record_verdict(ledger: Ledger, table: SlotTable, slot: Slot, verdict: Verdict) -> None:
-    """Write ``verdict`` unless the slot has changed. A slot with a verdict never changes again."""
-    decided = replace(slot, verdict=verdict, decided_at_ms=get_unix_time_ms())
-    round_number = slot.commitment.message.round_number
-    if await ledger.swap_slot(slot, decided):
-        reach_crash_point(CrashPoint.AFTER_VERDICT_RECORDED)
-        table.adopt_slots([decided])
-        if verdict.refusal is not None:
-            logger.info(
-                "delta_refused",
-                round=round_number,
-                participant=slot.participant,
-                reason=verdict.refusal.reason.value,
-                message=verdict.refusal.message,
-            )
-    elif current := await ledger.get_slot(round_number, slot.participant):
-        table.adopt_slots([current])
+def _falsify_verdict(verdict: Verdict) -> Verdict:
+    reason = Reason.RESIDUAL_LIMIT if verdict.refusal else Reason.AUDIT_FAILED
+    return Verdict(Refusal(reason, f"the fault {InjectedFault.WRONG_VERDICTS} is injected"))
 
 
 class Evaluator:
     def __init__(
         self,
-        ledger: Ledger,
         blobs: BlobStore,
         peers: Peers,
+        checkers: CheckerSelection,
         table: SlotTable,
         accumulator: Accumulator,
-        core_count: int,
+        cross_check: CrossCheck,
         is_past_cutoff: Callable[[], bool],
     ) -> None:
-        self._ledger = ledger
         self._blobs = blobs
         self._peers = peers
+        self._checkers = checkers
         self._table = table
         self._accumulator = accumulator
-        self._core_count = core_count
+        self._cross_check = cross_check
         self._is_past_cutoff = is_past_cutoff
+        self._threads = asyncio.Semaphore(accumulator.threads.evaluator_count)
+        self._queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
+        self._sequence = count()
+        self._requested: set[str] = set()  # Evaluated here even if they are not in this node's share.
         self._claimed: set[str] = set()
-        self._duration_s = 0.0  # A moving average over this node's evaluations.
+        self._gate_verdicts: dict[str, Verdict] = {}
+        self._gated_payloads: dict[str, Bytes] = {}  # Kept for the audit, up to ``PREFETCH_BYTES``.
         self._failure_counts: Counter[str] = Counter()
-        self._failures: dict[str, str] = {}  # The error type for each delta on which this node has given up.
+        self._failures: dict[str, str] = {}  # The error type for each delta that has failed too often.
+        self._needs_self_test = True
+        self._changes = Notifier()
+        table.listeners.append(self._observe_slot)
+        cross_check.request_evaluation = self._request_evaluation
 
-    async def run(self, concurrency: int) -> None:
+    async def run(self) -> None:
         """``ChangedInputError`` ends the core worker, whose restart loads the round's inputs again."""
-        try:
-            await self._run_tasks(concurrency)
-        except* ChangedInputError as errors:
-            raise errors.exceptions[0] from None
-
-    async def _run_tasks(self, concurrency: int) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._refuse_failed_slots())
-            tasks.create_task(self._remove_refused_deltas())
-            for _ in range(concurrency):
-                tasks.create_task(self._evaluate_slots(tasks, concurrency, only_orphans=False))
-                # An orphan's blobs come from other nodes, and no thread should idle meanwhile.
-                tasks.create_task(self._evaluate_slots(tasks, concurrency, only_orphans=True))
+        await run_until_first(self._follow_selection(), self._watch_overdue_slots(), self._evaluate_queue())
 
     def list_failed_participants(self) -> tuple[str, ...]:
         return tuple(participant for participant in self._failures if participant in self._table.pending)
 
-    def _select_participant(self, concurrency: int, only_orphans: bool) -> str | None:
-        """Return this node's oldest waiting delta or, failing that, the newest that it may adopt.
+    # Which deltas.
 
-        An orphan is a delta that a lost or slow node received.
-        """
-        if not any(self._table.queues.values()):
-            return None
-        working, node_index = list(self._peers.get_working_nodes()), self._peers.node_index
-        if node_index not in working:
-            return None
-        for participant in () if only_orphans else self._table.queues[node_index]:
-            if participant not in self._claimed:
-                return participant
-        now, turn_s = time.monotonic(), max(FAILURE_TIMEOUT_S, HEDGING_FACTOR * self._duration_s)
-        for owner, queue in self._table.queues.items():
-            if owner == node_index or (only_orphans and owner in working):
-                continue
-            others = [index for index in working if index != owner]
-            # The newest orphans may all be the share of a node that is busy.
-            scan_length = ADOPTION_SCAN_LENGTH if owner in working else None
-            for depth, participant in enumerate(islice(reversed(queue), scan_length)):
-                if participant in self._claimed:
-                    continue
-                waited_s = now - queue[participant]
-                # While the queue stands still, the right to adopt passes on, so no stuck node holds a delta for ever.
-                turn = int(min(waited_s, now - self._table.advanced_at.get(owner, -math.inf)) / turn_s)
-                # The owner may be evaluating the first deltas, and a second evaluation costs a subtraction later.
-                is_queued = len(queue) - depth > 2 * concurrency and waited_s >= MIN_LAG_S
-                if owner in working and not is_queued and turn == 0:
-                    continue
-                draw = int(self._table.slots[participant].commitment.signature[:8], 16)
-                if others[(draw + turn) % len(others)] == node_index:
-                    return participant
-        return None
+    def _is_in_share(self, slot: Slot) -> bool:
+        return self._peers.node_index in self._checkers.list_evaluators(slot)
 
-    def _choose_thread_count(self, concurrency: int) -> int:
-        """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
-        undecided_count = len(self._table.slots) - self._table.decided_count
-        final_share = math.ceil(self._core_count * len(self._peers.get_working_nodes()) / max(1, undecided_count))
-        return min(max(1, self._core_count // concurrency, final_share), self._core_count, MAX_THREADS_PER_DELTA)
+    def _is_needed(self, participant: str) -> bool:
+        slot = self._table.slots[participant]
+        if not self._cross_check.needs_evaluation(participant):
+            return False
+        if not slot.is_answered:
+            return slot.is_pending and participant not in self._gate_verdicts and self._is_in_share(slot)
+        return participant in self._requested or self._is_in_share(slot)
 
-    async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int, only_orphans: bool) -> None:
-        changes = self._peers.changes if only_orphans else self._table.changes
+    def _queue_slot(self, participant: str, is_urgent: bool = False) -> None:
+        if participant not in self._claimed and self._is_needed(participant):
+            priority = URGENT if is_urgent else ANSWERED if self._table.slots[participant].is_answered else UNANSWERED
+            self._queue.put_nowait((priority, next(self._sequence), participant))
+
+    def _request_evaluation(self, participant: str) -> None:
+        """Another region has waited for this verdict, so it precedes those that no node has computed."""
+        self._requested.add(participant)
+        self._queue_slot(participant, is_urgent=True)
+
+    def _observe_slot(self, slot: Slot) -> None:
+        participant, is_requested = slot.participant, self._cross_check.was_requested(slot.participant)
+        if slot.verdict is not None:
+            self._gate_verdicts.pop(participant, None)
+            self._gated_payloads.pop(participant, None)
+            if slot.node_index == self._peers.node_index:
+                start_task(self._release_blobs(slot))
+        if is_requested or participant in self._table.unverified:
+            self._requested.add(participant)
+        self._queue_slot(participant, is_requested)
+        self._changes.notify()
+        if self._needs_self_test and slot.attestation is not UNSET:
+            self._needs_self_test = False
+            if self._peers.node_index not in self._checkers.nodes and participant not in self._requested:
+                start_task(self._run_self_test(slot))
+
+    async def _release_blobs(self, slot: Slot) -> None:
+        for blob in (slot.commitment.message.payload, *slot.answers):
+            await self._blobs.release(blob)
+
+    async def _follow_selection(self) -> None:
         while True:
-            if (participant := self._select_participant(concurrency, only_orphans)) is None:
-                if not only_orphans and self._has_unanswered_delta():
-                    await self._evaluate_gates(concurrency)
-                    continue
-                await changes.wait_for_change(HEARTBEAT_INTERVAL_S)
-                await self._table.changes.wait_until(
-                    lambda: any(self._table.queues.values()) or (not only_orphans and self._has_unanswered_delta())
-                )
+            for participant, slot in self._table.slots.items():
+                if slot.is_pending:
+                    self._queue_slot(participant)
+            await self._checkers.wait_for_other_nodes()
+
+    async def _watch_overdue_slots(self) -> None:
+        while True:
+            await self._changes.wait_until(lambda: any(self._table.queues.values()))
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            self._adopt_stalled_slots()
+            await self._refuse_failed_slots()
+
+    def _adopt_stalled_slots(self) -> None:
+        """While a queue stands still, one more node joins in each turn, so that no stuck node holds a delta."""
+        now, turn_s, node_index = time.monotonic(), self._cross_check.hedging_delay_s, self._peers.node_index
+        for receiver, queue in self._table.queues.items():
+            for participant, answered_at in islice(queue.items(), MAX_ADOPTION_COUNT):
+                turn = int((now - max(answered_at, self._table.advanced_at.get(receiver, -math.inf))) / turn_s)
+                if turn == 0:
+                    break
+                slot = self._table.slots[participant]
+                evaluators = self._checkers.list_evaluators(slot)
+                others = [index for index in self._peers.get_available_nodes() if index not in evaluators]
+                draw = int(slot.commitment.signature[:8], 16)
+                is_turn = node_index in others and (others.index(node_index) + draw) % len(others) < turn
+                if is_turn and participant not in self._requested:
+                    self._request_evaluation(participant)
+
+    # The evaluation.
+
+    def _choose_thread_count(self) -> int:
+        """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
+        core_count, concurrency = self._accumulator.threads.core_count, self._accumulator.threads.evaluator_count
+        evaluation_count = self._checkers.region_count * (len(self._table.slots) - self._table.decided_count)
+        final_share = math.ceil(core_count * len(self._checkers.nodes) / max(1, evaluation_count))
+        return min(max(1, core_count // concurrency, final_share), core_count, MAX_THREADS_PER_DELTA)
+
+    async def _evaluate_queue(self) -> None:
+        """Beside a task for each thread, some fetch blobs, which may be on other nodes."""
+        await self._changes.wait_until(lambda: self._table.pending or self._table.unverified)
+        payload_size = max(slot.commitment.message.payload_size for slot in self._table.slots.values() if slot.is_saved)
+        task_count = self._accumulator.threads.evaluator_count + max(1, count_prefetched_payloads(payload_size))
+        await run_until_first(*(self._evaluate_slots() for _ in range(task_count)))
+
+    async def _evaluate_slots(self) -> None:
+        while True:
+            *_, participant = await self._queue.get()
+            if participant in self._claimed or not self._is_needed(participant):
                 continue
             self._claimed.add(participant)
-            slot, started_at = self._table.slots[participant], time.monotonic()
             try:
-                is_needed = partial(self._table.pending.__contains__, participant)
-                verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count(concurrency))
+                if not self._table.slots[participant].is_answered:
+                    await self._evaluate_gates(participant)
+                if self._table.slots[participant].is_answered and self._is_needed(participant):
+                    await self._evaluate_slot(participant)
             except ChangedInputError:
                 raise
             except Exception as error:
                 self._record_failure(participant, error)
-                continue
-            if verdict is not None:
-                duration_s = time.monotonic() - started_at
-                self._duration_s = (3 * self._duration_s + duration_s) / 4 if self._duration_s else duration_s
-                tasks.create_task(self._finish_slot(slot, verdict))
+            else:
+                self._claimed.discard(participant)
 
-    def _has_unanswered_delta(self) -> bool:
-        node_index = self._peers.node_index
-        return bool(self._table.unanswered[node_index]) and node_index in self._peers.get_working_nodes()
+    async def _read_blobs(self, slot: Slot) -> tuple[Bytes, Sequence[Bytes]]:
+        if (payload := self._gated_payloads.pop(slot.participant, None)) is not None:
+            return payload, await asyncio.gather(*map(self._blobs.get, slot.answers))
+        payload, *answers = await asyncio.gather(
+            *map(self._blobs.get, (slot.commitment.message.payload, *slot.answers))
+        )
+        return payload, answers
 
-    async def _evaluate_gates(self, concurrency: int) -> None:
-        participant, _ = self._table.unanswered[self._peers.node_index].popitem(last=False)
-        slot, is_needed = self._table.slots[participant], partial(self._table.pending.__contains__, participant)
-        self._claimed.add(participant)
+    async def _evaluate_gates(self, participant: str) -> None:
+        commitment = self._table.slots[participant].commitment.message
         try:
-            await self._accumulator.evaluate_gates(slot, is_needed, self._choose_thread_count(concurrency))
+            payload = await self._blobs.get(commitment.payload)
+            async with self._threads:
+                # One evaluation decodes the payload once, and two parts decode it twice.
+                if not self._table.slots[participant].is_answered and self._is_needed(participant):
+                    verdict = await self._accumulator.evaluate_gates(commitment, payload, self._choose_thread_count())
+                    self._gate_verdicts[participant] = verdict
+        except ChangedInputError:
+            raise
         except Exception as error:  # The whole evaluation follows, and counts its own failures.
             logger.info("gates_postponed", participant=participant, error=repr(error))
-        self._claimed.discard(participant)
+            return
+        slot, is_small = self._table.slots[participant], len(self._gated_payloads) * len(payload) < PREFETCH_BYTES
+        if slot.is_pending and (slot.is_answered or (is_small and len(payload) < PREFETCH_BYTES)):
+            self._gated_payloads[participant] = payload
 
-    async def _remove_refused_deltas(self) -> None:
-        while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            try:
-                await self._accumulator.remove_refused_deltas(self._table.slots)
-            except (CoframeError, OSError, MemoryError) as error:
-                logger.warning("removal_postponed", error=str(error))
-                await asyncio.sleep(FAILURE_TIMEOUT_S)
+    async def _evaluate_slot(self, participant: str) -> None:
+        started_at = time.monotonic()
+        payload, answers = await self._read_blobs(self._table.slots[participant])
+        read_s = time.monotonic() - started_at
+        async with self._threads:
+            if not self._is_needed(participant):
+                return
+            slot, started_at = self._table.slots[participant], time.monotonic()
+            verdict = await self._accumulator.evaluate_slot(
+                slot,
+                payload,
+                answers,
+                self._choose_thread_count(),
+                self._gate_verdicts.pop(participant, None),
+                is_summed=slot.is_pending and self._is_in_share(slot),
+            )
+        self._submit_verdict(slot, verdict, read_s + time.monotonic() - started_at)
+
+    def _submit_verdict(self, slot: Slot, verdict: Verdict, duration_s: float) -> None:
+        self._failures.pop(slot.participant, None)
+        is_falsified = is_fault_injected(InjectedFault.WRONG_VERDICTS)
+        self._cross_check.submit_verdict(slot, _falsify_verdict(verdict) if is_falsified else verdict, duration_s)
+
+    async def _run_self_test(self, slot: Slot) -> None:
+        """A node that checks nothing in this round shows that it could take over. This may outlive the round."""
+        started_at = time.monotonic()
+        try:
+            payload, answers = await self._read_blobs(slot)
+            verdict = await self._accumulator.evaluate_slot(slot, payload, answers, 1, None, is_summed=False)
+        except Exception as error:
+            logger.warning("self_test_failed", error=repr(error))
+        else:
+            self._submit_verdict(slot, verdict, time.monotonic() - started_at)
+
+    # Failures.
 
     def _record_failure(self, participant: str, error: Exception) -> None:
+        def retry_evaluation() -> None:
+            self._claimed.discard(participant)
+            self._queue_slot(participant)
+
         # A blob that cannot be read, or a lack of memory, may pass. It counts only once the round has no time left.
         if isinstance(error, CoframeError | OSError | MemoryError) and not self._is_past_cutoff():
             logger.warning("evaluation_postponed", participant=participant, error=str(error))
-        else:
+        elif participant not in self._failures:
             logger.error("evaluation_failed", participant=participant, exc_info=error)
             self._failure_counts[participant] += 1
         if self._failure_counts[participant] >= MAX_FAILURE_COUNT:
             self._failures[participant] = type(error).__name__
-        else:
-            asyncio.get_running_loop().call_later(RETRY_DELAY_S, self._claimed.discard, participant)
+        # The node never gives up, because the verdict may need its region.
+        delay_s = 2 * FAILURE_TIMEOUT_S if participant in self._failures else RETRY_DELAY_S
+        asyncio.get_running_loop().call_later(delay_s, retry_evaluation)
 
     async def _refuse_failed_slots(self) -> None:
-        """Refuse each delta on which a majority has given up. One faulty node must not cost a site its delta."""
-        while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            for participant in self.list_failed_participants():
-                slot = self._table.slots[participant]
-                node_count = sum(
-                    heartbeat.progress.round_number == slot.commitment.message.round_number
-                    and participant in heartbeat.progress.failed_participants
-                    for heartbeat in self._peers.get_available_nodes().values()
+        """Refuse each delta that fails on a majority. One faulty node must not cost a site its delta."""
+        for participant in self.list_failed_participants():
+            node_count = sum(
+                heartbeat.progress.round_number == self._table.round_number
+                and participant in heartbeat.progress.failed_participants
+                for heartbeat in self._peers.get_available_nodes().values()
+            )
+            if node_count >= self._peers.majority and (error_type := self._failures.get(participant)):
+                message = (
+                    f"the evaluation raised {error_type} {MAX_FAILURE_COUNT} times on a majority of the nodes; their "
+                    "logs have the cause under evaluation_failed"
                 )
-                if node_count >= self._peers.majority:
-                    message = (
-                        f"the evaluation raised {self._failures[participant]} {MAX_FAILURE_COUNT} times on a majority "
-                        "of the nodes; their logs have the cause under evaluation_failed"
-                    )
-                    await self._finish_slot(slot, Verdict(Refusal(Reason.EVALUATION_FAILED, message)))
-
-    async def _finish_slot(self, slot: Slot, verdict: Verdict) -> None:
-        while True:
-            try:
-                await record_verdict(self._ledger, self._table, slot, verdict)
-                break
-            except UnavailableError:
-                await asyncio.sleep(RETRY_DELAY_S)
-        for blob in (slot.commitment.message.payload, *slot.answers):
-            await self._blobs.release(blob)
+                verdict = Verdict(Refusal(Reason.EVALUATION_FAILED, message))
+                with suppress(RefusalError):
+                    await self._table.record_verdict(self._table.slots[participant], verdict)

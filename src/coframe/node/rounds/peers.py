@@ -45,7 +45,6 @@ class NodeProgress(Message, frozen=True):
 
     round_number: Count = 0
     round_time_ms: Count = 0
-    contributor_count: Count = 0  # The deltas in its partial sum.
     failed_participants: tuple[str, ...] = ()  # It cannot evaluate their deltas.
     stall_ms: Count = 0  # ``RoundTimer.stall_s``.
     upload_credit_ms: Count = 0  # ``RoundTimer.get_upload_credit``.

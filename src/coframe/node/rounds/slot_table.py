@@ -3,43 +3,46 @@
 import asyncio
 import time
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+import structlog
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
+from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.state.ledger import Ledger, Slot, list_submissions
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.attestations import VerdictDigest
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.rounds import Submission
+from coframe.protocol.rounds import Submission, Verdict
+from coframe.protocol.signatures import Signed
+from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 MAX_SINGLE_READ_COUNT = 64  # For more slots, one read of all is faster.
 
+logger = structlog.get_logger()
+
 
 class SlotTable:
-    def __init__(
-        self,
-        ledger: Ledger,
-        round_number: int,
-        roster_size: int,
-        on_advance: Callable[[Slot], None],
-        notify_idle: Callable[[], None],
-    ) -> None:
+    def __init__(self, ledger: Ledger, round_number: int, roster_size: int, notify_idle: Callable[[], None]) -> None:
         """``notify_idle`` is called whenever a change leaves no saved delta without a verdict."""
         self._ledger = ledger
-        self._round_number = round_number
         self._roster_size = roster_size
-        self._on_advance = on_advance
         self._notify_idle = notify_idle
         self._is_sealed = False
+        self.round_number = round_number
+        self.listeners: list[Callable[[Slot], None]] = []  # Called in order for each write that is seen.
+        self.verdict_listeners: list[Callable[[Slot], None]] = []  # Called once for each verified verdict.
         self.slots: dict[str, Slot] = {}
         self.pending: set[str] = set()  # Saved, with no verdict.
         # By the node that received the payload: when each delta with no verdict was fully answered, oldest first.
         self.queues: defaultdict[int, OrderedDict[str, float]] = defaultdict(OrderedDict)
-        # By the same node: the deltas that are still being answered, oldest first, until the evaluator takes them.
-        self.unanswered: defaultdict[int, OrderedDict[str, None]] = defaultdict(OrderedDict)
+        self.unverified: set[str] = set()  # One host may have written their verdicts, so the node must not use them.
         self.advanced_at: dict[int, float] = {}  # When a delta of each queue last got its verdict.
         self.decided_count = 0
         self.accepted_count = 0
-        self.changes = Notifier()
+        self._verifications = Notifier()
 
     @property
     def is_complete(self) -> bool:
@@ -51,7 +54,7 @@ class SlotTable:
         return self._roster_size == self.decided_count + len(self.pending)
 
     async def run(self) -> None:
-        async for _, slots in self._ledger.watch_slots(self._round_number):
+        async for _, slots in self._ledger.watch_slots(self.round_number):
             self.adopt_slots(slots)
 
     def adopt_slots(self, slots: Iterable[Slot]) -> None:
@@ -61,28 +64,47 @@ class SlotTable:
             if participant in self.slots and self.slots[participant].progress >= slot.progress:
                 continue
             self.slots[participant] = slot
-            self._on_advance(slot)
-            if slot.node_index is None:
-                continue
-            if slot.verdict is None and len(slot.answers) < EXCHANGE_COUNT:
-                if participant not in self.pending:
-                    self.unanswered[slot.node_index][participant] = None
-                    self.changes.notify()
-            else:
-                self.unanswered[slot.node_index].pop(participant, None)
-            if slot.verdict is not None:
+            if slot.node_index is not None and slot.verdict is not None:
                 self.decided_count += 1
                 self.accepted_count += slot.is_accepted
                 self.pending.discard(participant)
+                self.unverified.add(participant)
                 self.queues[slot.node_index].pop(participant, None)
                 self.advanced_at[slot.node_index] = now
-            else:
+            elif slot.node_index is not None:
                 self.pending.add(participant)
-                if len(slot.answers) == EXCHANGE_COUNT:
+                if slot.is_answered:
                     self.queues[slot.node_index][participant] = now
-                    self.changes.notify()
+            for observe_slot in self.listeners:
+                observe_slot(slot)
         if not self.pending:
             self._notify_idle()
+
+    def mark_verified(self, participant: str) -> None:
+        if participant in self.unverified:
+            self.unverified.remove(participant)
+            self._verifications.notify()
+            for observe_verdict in self.verdict_listeners:
+                observe_verdict(self.slots[participant])
+
+    async def record_verdict(
+        self, slot: Slot, verdict: Verdict, attestation: Signed[VerdictDigest] | UnsetType = UNSET
+    ) -> None:
+        """Write ``verdict`` unless the slot has changed. A slot with a verdict never changes again."""
+        decided = replace(slot, verdict=verdict, decided_at_ms=get_unix_time_ms(), attestation=attestation)
+        if await self._ledger.swap_slot(slot, decided):
+            reach_crash_point(CrashPoint.AFTER_VERDICT_RECORDED)
+            self.adopt_slots([decided])
+            if (refusal := verdict.refusal) is not None:
+                logger.info(
+                    "delta_refused",
+                    round=self.round_number,
+                    participant=slot.participant,
+                    reason=refusal.reason.value,
+                    message=refusal.message,
+                )
+        elif current := await self._ledger.get_slot(self.round_number, slot.participant):
+            self.adopt_slots([current])
 
     async def read_submissions(self, participants: Sequence[str]) -> tuple[Submission, ...]:
         """Return the submissions of ``participants``, whose verdicts have been recorded."""
@@ -90,25 +112,34 @@ class SlotTable:
         submissions = list_submissions(self.slots[name] for name in participants if name in self.slots)
         if len(submissions) != len(participants):
             raise UnavailableError(f"{len(submissions)} of {len(participants)} expected verdicts exist")
+        await self._wait_for_verification(participants)
         return submissions
 
     async def read_sealed_submissions(self) -> tuple[Submission, ...]:
         """Return the round's final submissions. The caller must know that the round has closed."""
         if not self._is_sealed and not self.is_complete:
-            await self._read_undecided_slots(await self._ledger.list_participants(self._round_number))
+            await self._read_undecided_slots(await self._ledger.list_participants(self.round_number))
             # Read the state last: the slots are complete only if the round had not ended.
-            if (await self._ledger.get_state()).ended_round_number >= self._round_number:
-                raise UnavailableError(f"round {self._round_number} has already ended")
+            if (await self._ledger.get_state()).ended_round_number >= self.round_number:
+                raise UnavailableError(f"round {self.round_number} has already ended")
             if self.pending:
-                raise UnavailableError(f"round {self._round_number} has {len(self.pending)} deltas with no verdict")
+                raise UnavailableError(f"round {self.round_number} has {len(self.pending)} deltas with no verdict")
         self._is_sealed = True
+        await self._wait_for_verification(self.slots)
         return list_submissions(self.slots.values())
+
+    async def _wait_for_verification(self, participants: Collection[str]) -> None:
+        if not await self._verifications.wait_until(lambda: self.unverified.isdisjoint(participants), FAILOVER_S):
+            raise UnavailableError(
+                f"{len(self.unverified)} verdicts of round {self.round_number} lack valid signatures of two regions, "
+                "and this node has not computed the same ones"
+            )
 
     async def _read_undecided_slots(self, participants: Sequence[str]) -> None:
         """The watch may lag, but a slot that has a verdict is final."""
         names = [name for name in participants if name not in self.slots or self.slots[name].verdict is None]
         if len(names) > MAX_SINGLE_READ_COUNT:
-            self.adopt_slots(await self._ledger.list_slots(self._round_number))
+            self.adopt_slots(await self._ledger.list_slots(self.round_number))
         elif names:
-            slots = await asyncio.gather(*(self._ledger.get_slot(self._round_number, name) for name in names))
+            slots = await asyncio.gather(*(self._ledger.get_slot(self.round_number, name) for name in names))
             self.adopt_slots(filter(None, slots))

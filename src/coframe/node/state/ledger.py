@@ -18,6 +18,8 @@ from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.archives import POOL_MARKER_KEY
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.protocol.api import Phase, PoolSettings
+from coframe.protocol.attestations import VerdictDigest
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import (
     Count,
@@ -149,6 +151,7 @@ class Slot(Message, frozen=True):
     verdict: Verdict | None = None
     decided_at_ms: Count = 0
     version: Literal[1] = 1
+    attestation: Signed[VerdictDigest] | UnsetType = UNSET  # Of the two regions that computed ``verdict``.
 
     @property
     def participant(self) -> str:
@@ -161,6 +164,10 @@ class Slot(Message, frozen=True):
     @property
     def is_pending(self) -> bool:
         return self.is_saved and self.verdict is None
+
+    @property
+    def is_answered(self) -> bool:
+        return len(self.answers) == EXCHANGE_COUNT
 
     @property
     def progress(self) -> int:

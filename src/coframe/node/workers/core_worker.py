@@ -25,6 +25,7 @@ from coframe.node.recovery.restore import continue_earlier_recovery
 from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
+from coframe.node.rounds.cross_check import ATTESTATIONS_PATH
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.estimates import estimate_round_times
 from coframe.node.rounds.leadership import resign_while_slow
@@ -33,7 +34,6 @@ from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
-from coframe.node.rounds.sum_restorer import SumRestorer
 from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
@@ -74,7 +74,7 @@ class CoreWorker:
             lambda: runtime.keys.is_certified,
             runtime.keys.list_regions,
         )
-        self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
+        self._follower = RoundFollower(runtime, control, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._reducer = Reducer(self.peers, runtime.blobs, control, self._follower)
         reduction = ReductionDirector(control, self.peers, self._reducer.get_advancing_plan)
@@ -89,8 +89,8 @@ class CoreWorker:
             wakeups,
             lambda: self._reducer.slow_stripe_progress_at,
         )
-        self._restorer = SumRestorer(self.peers, self._follower, reduction)
         self.routes = self._reducer.get_routes() | {
+            ATTESTATIONS_PATH: self._follower.handle_attestations,
             HEARTBEAT_PATH: self._handle_heartbeat,
             WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
@@ -138,9 +138,7 @@ class CoreWorker:
             check = abort_round_without_payloads(
                 self._ledger, self._view, self._runtime.blobs, self._runtime.settings.node_index
             )
-            await run_until_first(
-                self._follower.run(), self._controller.run(), self._restorer.run(), check, is_recovering
-            )
+            await run_until_first(self._follower.run(), self._controller.run(), check, is_recovering)
 
     async def raise_after_rewrite(self) -> None:
         await raise_after_rewrite(self._ledger, self._view)
