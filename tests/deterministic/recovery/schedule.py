@@ -6,9 +6,11 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Durability, Witness
 from coframe.node.recovery import finality
+from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
@@ -202,10 +204,12 @@ class RecoverySchedule:
         site.start()
 
     async def _change_quorum(self, client: PoolClient) -> None:
-        settings = await client.get_settings()
-        config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
-        rounds = replace(config.rounds, quorum=self._world.random.randint(1, len(self._scenario.behaviors)))
-        await client.put_settings(replace(settings, config=await client.put_config(replace(config, rounds=rounds))))
+        async def upload_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
+            config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
+            rounds = replace(config.rounds, quorum=self._world.random.randint(1, len(self._scenario.behaviors)))
+            return replace(settings, config=await client.put_config(replace(config, rounds=rounds)))
+
+        await swap_settings(client, upload_config)
 
     async def _wait_for_service(self, _: PoolClient) -> None:
         await poll_until(lambda: self._checker.state.is_serving, float("inf"))

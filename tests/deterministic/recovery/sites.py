@@ -127,8 +127,6 @@ class RestartableSite:
             await self._send_delta(client, pending)
         while (outcome := await client.get_outcome(number, LONG_POLL_MS)) is None:
             await asyncio.sleep(POLL_INTERVAL_S)
-        while self._checker.state.final_revision < outcome.result.message.head_revision:  # TEMP
-            await asyncio.sleep(0.01)  # TEMP
         discontinuity_count = len(self._checker.discontinuities)
         while len(self.revisions) <= outcome.result.message.head_revision:
             page = await client.list_revisions(len(self.revisions), 1)

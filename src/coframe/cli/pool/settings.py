@@ -20,6 +20,8 @@ from coframe.protocol.signatures import Signed
 
 UPDATE_ATTEMPT_COUNT = 3
 
+SettingsChange = Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]]
+
 
 async def _is_revert_requested(client: PoolClient, credentials: Path, started: StartedRevert) -> bool:
     """Return whether the revert of ``started`` is pending. Raises ``CoframeError`` if a round has completed it."""
@@ -113,29 +115,25 @@ def abort_round(credentials: Path) -> None:
     click.echo(f"Aborted round {result.round_number}. The head is still revision {result.head_revision}.")
 
 
-def update_settings(
-    credentials: Path,
-    change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]],
-    is_revert: bool = False,
-    is_pause: bool = False,
+async def swap_settings(
+    client: PoolClient, change: SettingsChange, is_revert: bool = False, is_pause: bool = False
 ) -> None:
-    """Store the result of ``change``, which runs again if the settings changed in the meantime.
+    """Store the result of ``change``, which runs again if the settings changed or a recovery lost its uploads.
 
     An unconditional write could undo another administrator's change, or repeat a revert that a round has completed.
-    A node recognizes a retry by its request ID, so a conflict means that no copy of the request has committed.
+    A node recognizes a retry by its request ID, so a refusal means that no copy of the request has committed.
     """
+    for remaining_count in reversed(range(UPDATE_ATTEMPT_COUNT)):
+        previous = await client.get_settings()
+        target = f"/v1/admin/settings?previous={hash_message(previous)}{'&revert=1' if is_revert else ''}"
+        target += f"{'&pause=1' if is_pause else ''}&request={secrets.token_hex(16)}"
+        try:
+            await client.request("PUT", target, PoolSettings, await change(client, previous))
+            return
+        except RefusalError as error:
+            if error.reason not in (Reason.CONFLICT, Reason.NOT_FOUND) or remaining_count == 0:
+                raise
 
-    async def compare_and_swap(client: PoolClient) -> None:
-        for remaining_count in reversed(range(UPDATE_ATTEMPT_COUNT)):
-            previous = await client.get_settings()
-            settings = await change(client, previous)
-            target = f"/v1/admin/settings?previous={hash_message(previous)}{'&revert=1' if is_revert else ''}"
-            target += f"{'&pause=1' if is_pause else ''}&request={secrets.token_hex(16)}"
-            try:
-                await client.request("PUT", target, PoolSettings, settings)
-                return
-            except RefusalError as error:
-                if error.reason != Reason.CONFLICT or remaining_count == 0:
-                    raise
 
-    run_with_log(credentials, compare_and_swap)
+def update_settings(credentials: Path, change: SettingsChange, is_revert: bool = False, is_pause: bool = False) -> None:
+    run_with_log(credentials, lambda client: swap_settings(client, change, is_revert, is_pause))

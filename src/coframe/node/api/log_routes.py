@@ -154,7 +154,12 @@ async def synchronize_log(call: Call, member: Member) -> web.StreamResponse:
     if call.get_count("wait_ms", 0) == 0:
         await log.refresh()
     state = await _check_report(context, report)
-    await _record_reply(call, member, report, state)
+
+    def is_reply_obsolete() -> bool:
+        return (log.state.mode.epoch, log.state.is_serving) != (state.mode.epoch, state.is_serving)
+
+    # A stalled write must not hide a resumed pool from the site, which may have to upload its delta again.
+    await run_until_first(_record_reply(call, member, report, state), log.changes.wait_until(is_reply_obsolete))
 
     def should_return() -> bool:
         # A promise that did not count, or needs that were not yet the plan's, must be reported again.
