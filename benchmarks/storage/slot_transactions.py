@@ -77,7 +77,7 @@ async def run_experiment(delays_ms: list[int], node_count: int, delta_count: int
         idle_cores = (read_clocks(cluster)[2] - before[2]) / IDLE_S
         print(f"idle: {idle_cores:.2f} cores")
         for round_number, delay_ms in enumerate(delays_ms, 1):
-            batching.MAX_BATCH_DELAY_S, before = delay_ms / 1000, read_clocks(cluster)
+            batching.FLUSH_TICK_S, before = delay_ms / 1000, read_clocks(cluster)
             latencies_s = await run_burst(nodes, round_number, delta_count, duration_s)
             wall_s, client_s, etcd_s = (end - start for start, end in zip(before, read_clocks(cluster), strict=True))
             print(
@@ -89,7 +89,7 @@ async def run_experiment(delays_ms: list[int], node_count: int, delta_count: int
 
 
 def main(delays_ms: list[int], node_count: int = 5, delta_count: int = 400, duration_s: float = 4) -> None:
-    """Run one burst for each value of MAX_BATCH_DELAY_S. 0 turns group commit off."""
+    """Run one burst for each value of FLUSH_TICK_S. 1 in effect turns the ticks off."""
     asyncio.run(run_experiment(delays_ms, node_count, delta_count, duration_s))
 
 

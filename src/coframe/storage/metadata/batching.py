@@ -1,13 +1,16 @@
 """Group commit: independent small transactions share one request. ``journal/metadata-cost.md`` has the measurements."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from coframe.concurrency.tasks import start_task
 from coframe.storage.metadata.store import Transaction
 
-MAX_BATCH_DELAY_S = 0.1  # A batch fills while the previous one is in flight, so a lone transaction does not wait.
+# A batch fills while the previous one is in flight, so a lone transaction does not wait. It waits at most until the next
+# tick of the wall clock, at which the other processes of a loaded or distant pool send too.
+FLUSH_TICK_S = 0.05
 MAX_BATCH_LENGTH = 64
 MAX_BATCHED_BYTES = 16 << 10  # Of one transaction.
 MAX_BATCHED_KEY_COUNT = 8
@@ -62,6 +65,6 @@ class TransactionBatcher:
 
     async def _send_batch(self, batch: _Batch) -> Sequence[bool]:
         if self._sent_task is not None and not self._sent_task.done():
-            await asyncio.wait([self._sent_task], timeout=MAX_BATCH_DELAY_S)
+            await asyncio.wait([self._sent_task], timeout=-time.time() % FLUSH_TICK_S)
         self._open_batch, self._sent_task = None, batch.task
         return await self._commit(batch.transactions)

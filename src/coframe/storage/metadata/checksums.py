@@ -8,14 +8,7 @@ from dataclasses import replace
 import xxhash
 
 from coframe.protocol.errors import IntegrityError, UnavailableError
-from coframe.storage.metadata.store import (
-    KeyRange,
-    MetadataStore,
-    Transaction,
-    ValuePrefix,
-    WatchEvent,
-    matches_expected,
-)
+from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, ValuePrefix, WatchEvent
 
 STAGE_KEY = "checksum_stage"
 COMPLETE_STAGE = b"2"  # Every value has a checksum. A store of an earlier release may have another stage, or none.
@@ -106,6 +99,14 @@ class ChecksumStore(MetadataStore):
     async def get(self, key: str) -> bytes | None:
         return (await self._read_verified(lambda backend: _read_record(backend, key))).get(key)
 
+    async def get_local(self, key: str) -> bytes | None:
+        stored = await self.backend.get_local(key)
+        try:
+            return None if stored is None else verify_value(key, stored)
+        except DamagedRecordError:
+            await self._report_damage(key)
+            raise
+
     async def _read_range(self, key_range: KeyRange) -> Records:
         return await self._read_verified(lambda backend: backend._read_range(key_range))
 
@@ -136,23 +137,12 @@ class ChecksumStore(MetadataStore):
         except UnavailableError:
             await asyncio.sleep(WATCH_RESTART_DELAY_S)
 
-    async def _check_prefixes(self, expected: Mapping[str, bytes | None]) -> bool:
-        """A prefix also matches a damaged value, on a member that has therefore missed the write of a later one."""
-        for key, value in expected.items():
-            if isinstance(value, ValuePrefix):
-                stored = await self.backend.get(key)
-                try:
-                    actual = None if stored is None else verify_value(key, stored)
-                except DamagedRecordError:
-                    await self._report_damage(key)
-                    raise
-                if not matches_expected(actual, value):
-                    return False
-        return True
-
     async def _commit_transaction(self, transaction: Transaction) -> bool:
-        if not await self._check_prefixes(transaction.expected):
-            return False
+        for key, value in transaction.expected.items():
+            # A prefix also matches a damaged value, on a member that has therefore missed the write of a later one.
+            # Only this node's member gives the transaction's outcome, so only its copy needs the check.
+            if isinstance(value, ValuePrefix):
+                await self.get_local(key)
         expected = {
             key: value if value is None or isinstance(value, ValuePrefix) else append_checksum(key, value)
             for key, value in transaction.expected.items()

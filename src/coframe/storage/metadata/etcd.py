@@ -88,7 +88,13 @@ class EtcdStore(MetadataStore):
         self._write_failures: TaskCache[int, str | None] = TaskCache(1)
 
     async def get(self, key: str) -> bytes | None:
-        records = (await self._gateway.call("kv/range", {"key": key.encode()})).get("kvs")
+        return await self._read_value({"key": key.encode()})
+
+    async def get_local(self, key: str) -> bytes | None:
+        return await self._read_value({"key": key.encode(), "serializable": True})
+
+    async def _read_value(self, request: dict[str, Any]) -> bytes | None:
+        records = (await self._gateway.call("kv/range", request)).get("kvs")
         return _decode_record(records[0])[1] if records else None
 
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:

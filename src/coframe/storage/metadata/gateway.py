@@ -21,6 +21,10 @@ from coframe.storage.metadata.store import MAX_STALL_S
 OPERATION_TIMEOUT_S = 5.0
 # etcd drops a request that it had forwarded to a failed leader and reports that only after 5 s or more.
 RESEND_INTERVAL_S = 0.3
+# Between regions and under overload, a healthy call takes longer than that, and each copy is another Raft entry.
+RESEND_LATENCY_FACTOR = 2
+MAX_LATENCY_DELAY_S = 1.5
+LATENCY_SMOOTHING = 1 / 8
 RESEND_DELAY_S_PER_BYTE = 1e-6  # Early copies of a large write would slow its first attempt until it timed out.
 RESEND_BACKOFF_FRACTION = 0.15  # Of the time that a call has taken; it exceeds the interval after 2 s.
 ERROR_BACKOFF_S = 0.05
@@ -52,6 +56,7 @@ def _abandon_attempt(attempt: asyncio.Task[Reply]) -> None:
 class EtcdGateway:
     def __init__(self, url: str, connector: aiohttp.BaseConnector) -> None:
         self.url = url
+        self._latency_s = 0.0  # A moving average over the first attempts that needed the other members.
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers=_HEADERS,
@@ -98,15 +103,18 @@ class EtcdGateway:
         """
         loop = asyncio.get_running_loop()
         size_delay_s = RESEND_DELAY_S_PER_BYTE * len(msgspec.json.encode(request))
-        min_interval_s = RESEND_INTERVAL_S + min(size_delay_s, OPERATION_TIMEOUT_S / 2)
+        latency_delay_s = min(RESEND_LATENCY_FACTOR * self._latency_s, MAX_LATENCY_DELAY_S)
+        min_interval_s = RESEND_INTERVAL_S + min(size_delay_s + latency_delay_s, OPERATION_TIMEOUT_S / 2)
         started_at = silent_at = loop.time()
         failure: BaseException = UnavailableError(f"etcd call {method} got no reply within {MAX_STALL_S:g} s")
         attempts: list[asyncio.Task[Reply]] = []
+        first_attempt = None
         try:
             while (remaining_s := min(started_at + MAX_STALL_S, silent_at + OPERATION_TIMEOUT_S) - loop.time()) > 0:
                 if len(attempts) == MAX_PENDING_ATTEMPT_COUNT:
                     _abandon_attempt(attempts.pop())
                 attempts.append(asyncio.create_task(self.call_once(method, request, MAX_STALL_S)))
+                first_attempt = first_attempt or attempts[0]
                 # Every copy of a write is a Raft entry, so a stalled disk gets ever fewer of them.
                 interval_s = max(min_interval_s, RESEND_BACKOFF_FRACTION * (loop.time() - started_at))
                 finished, _ = await asyncio.wait(
@@ -116,6 +124,8 @@ class EtcdGateway:
                 errors = [error for attempt in finished if (error := attempt.exception()) is not None]
                 replies = [attempt.result() for attempt in finished if attempt.exception() is None]
                 if replies:
+                    if first_attempt in finished and not errors and not request.get("serializable"):
+                        self._latency_s += LATENCY_SMOOTHING * (loop.time() - started_at - self._latency_s)
                     # Of two copies of a conditional write, the one that committed gives the outcome.
                     return max(replies, key=lambda reply: bool(reply.get("succeeded")))
                 if errors:

@@ -56,7 +56,7 @@ class Transaction:
 
 
 class MetadataStore(ABC):
-    """Every operation is linearizable. ``UnavailableError`` means that its outcome is unknown."""
+    """Every operation but ``get_local`` is linearizable. ``UnavailableError`` means that its outcome is unknown."""
 
     fence: Mapping[str, bytes | None] = MappingProxyType({})
     """Values that every transaction also expects. Once one has changed, transactions raise ``UnavailableError``."""
@@ -64,6 +64,10 @@ class MetadataStore(ABC):
     @abstractmethod
     async def get(self, key: str) -> bytes | None:
         """Return the value of ``key``, or None if it is absent."""
+
+    async def get_local(self, key: str) -> bytes | None:
+        """Like ``get``, but from this node's replica, which may lag. It costs no round trip to another node."""
+        return await self.get(key)
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return one snapshot of the records whose keys start with ``prefix``, sorted by key."""

@@ -1,0 +1,45 @@
+"""A conditional write costs the etcd cluster one Raft entry, and no linearizable read."""
+
+import asyncio
+import ssl
+from contextlib import aclosing
+
+import pytest
+
+from coframe.storage.metadata import ValuePrefix, gateway
+from coframe.storage.metadata.checksums import ChecksumStore
+from coframe.storage.metadata.etcd import EtcdStore
+
+
+@pytest.fixture
+async def client():
+    async with aclosing(gateway.EtcdGateway.connect_tls("", ssl.create_default_context())) as client:
+        yield client
+
+
+async def test_prefix_comparison_reads_only_the_local_member(client, monkeypatch):
+    calls = []
+
+    async def record_call(_gateway, method, request, _timeout_s):
+        calls.append((method, request.get("serializable", False)))
+        return {"succeeded": True}
+
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", record_call)
+    assert await ChecksumStore(EtcdStore(client)).transact({"round": ValuePrefix(b"open")}, {"slot": b"saved"})
+    assert calls == [("kv/range", True), ("kv/txn", False)]
+
+
+async def test_write_that_takes_the_usual_time_is_not_resent(client, monkeypatch):
+    numbers = []
+
+    async def answer_slowly(_gateway, _method, request, _timeout_s):
+        numbers.append(request["number"])
+        await asyncio.sleep(0.2)
+        return {}
+
+    monkeypatch.setattr(gateway, "RESEND_INTERVAL_S", 0.05)
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", answer_slowly)
+    await asyncio.gather(*(client.call("kv/txn", {"number": 0}) for _ in range(30)))
+    await client.call("kv/txn", {"number": 1})
+    assert numbers.count(0) > 30
+    assert numbers.count(1) == 1
