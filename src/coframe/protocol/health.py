@@ -30,6 +30,7 @@ class HealthView(Message, frozen=True):
     regions: tuple[str, ...] = ()
     round_trips_ms: LinkRows = ()
     rates_bytes_per_s: LinkRows = ()
+    checking_nodes: tuple[int, ...] = ()  # Those that evaluate the deltas.
 
     @classmethod
     def build_initial(cls, node_index: int, node_count: int) -> Self:

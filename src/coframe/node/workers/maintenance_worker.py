@@ -8,8 +8,13 @@ from pathlib import Path
 
 from msgspec import UNSET
 
+from coframe.concurrency.retries import run_periodically
+from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.timing import PROBE_INTERVAL_S
+from coframe.node.control import ControlClient
 from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.recovery.inputs import list_supplied_weights
+from coframe.node.rounds.progress import fetch_routing
 from coframe.node.runtime import open_runtime
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
@@ -170,12 +175,18 @@ class LedgerCatalog:
 
 
 async def run_maintenance_worker(node_directory: Path) -> None:
-    async with open_runtime(node_directory) as runtime:
+    async with open_runtime(node_directory) as runtime, ControlClient(runtime) as control:
         await wait_for_cluster_version(runtime.metadata)
         owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
         log = Ledger(runtime.metadata, runtime.keys).log
         markers = ArchiveMarkers(runtime.metadata, log, runtime.blobs, runtime.identity.pool_id)
-        await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path, markers).run()
+        maintenance = Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path, markers)
+
+        async def refresh_health_view() -> None:
+            if (view := (await fetch_routing(control, runtime.settings.node_index)).health) is not None:
+                runtime.blobs.peers.health.adopt_view(view)
+
+        await run_until_first(maintenance.run(), run_periodically(refresh_health_view, PROBE_INTERVAL_S))
 
 
 if __name__ == "__main__":

@@ -131,9 +131,12 @@ class _Download:
                 read.cancel()
         return dict(list(chunks.items())[:required_count])
 
-    def _rank_node(self, node_index: int) -> tuple[bool, bool, bool, float]:
-        is_avoided = node_index in self._overdue_nodes or self._peers.health.is_avoided(node_index)
-        return is_avoided, node_index not in self._holders, node_index != self._peers.node_index, random.random()
+    def _rank_node(self, node_index: int) -> tuple[float, ...]:
+        """A near node that has not answered yet comes before a distant holder."""
+        health, is_peer = self._peers.health, node_index != self._peers.node_index
+        is_avoided = node_index in self._overdue_nodes or health.is_avoided(node_index)
+        round_trip_s = health.view.get_round_trip_s(node_index)
+        return is_avoided, round_trip_s, node_index not in self._holders, is_peer, random.random()
 
     async def _read_chunk(self, node_index: int, stripe_index: int) -> memoryview | None:
         try:

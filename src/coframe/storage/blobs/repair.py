@@ -160,6 +160,8 @@ class Repairer:
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
             if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
                 continue
+            if self._store.is_at_rest(holdings):
+                continue
             code = piece.data_shard_count
             own_codes = holdings.get(self._node_index, set())
             self._max_shard_size = max(self._max_shard_size, 0 if code in own_codes else piece.size)

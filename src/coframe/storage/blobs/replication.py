@@ -13,7 +13,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
 from coframe.concurrency.timing import TICK_S
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.directory import create_transfer_id
 from coframe.storage.blobs.erasure import encode_chunks
@@ -29,6 +29,7 @@ from coframe.storage.blobs.messages import (
     WriteChunk,
 )
 from coframe.storage.blobs.peers import PeerGroup
+from coframe.storage.blobs.placement import select_regional_nodes
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
@@ -178,11 +179,12 @@ class Replication:
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
             avoided_nodes = set(lagging_nodes[:1])
-        piece = Piece(
-            self._blob,
-            max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - len(avoided_nodes) - fault_tolerance)),
-        )
-        # Keep the present holders, then prefer this node and the least busy peers, which spreads load over all pairs.
+        is_submission = self._blob.kind is BlobKind.SUBMISSION
+        regional_nodes = select_regional_nodes(health.view, self._peers.node_count) if is_submission else frozenset()
+        # Another region's node stands in for a regional one that is absent.
+        holder_count = min(len(candidates) - len(avoided_nodes), len(regional_nodes) or len(candidates))
+        piece = Piece(self._blob, max(FULL_COPY, min(self._max_data_shard_count, holder_count - fault_tolerance)))
+        # Keep the present holders, then prefer the nearest nodes and the least busy, which spreads load over all pairs.
         random.shuffle(candidates)
         candidates.sort(
             key=lambda node: (
@@ -191,7 +193,9 @@ class Replication:
                 node in self._errors and node in lagging_nodes,
                 health.is_avoided(node),
                 node not in self._transfers,
+                node not in regional_nodes,
                 node != self._peers.node_index,
+                health.view.get_round_trip_s(node),
                 self._replicator.transfer_counts[node],
             )
         )

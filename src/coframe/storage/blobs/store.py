@@ -19,10 +19,11 @@ from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver, UploadStream
-from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece, get_fault_tolerance
+from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Holdings, Piece, get_fault_tolerance
 from coframe.storage.blobs.messages import GetStatus, Reply
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
 from coframe.storage.blobs.peers import PeerGroup
+from coframe.storage.blobs.placement import REGIONAL_SIZE_FACTOR, has_distant_regions, has_regional_write
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.segment_exchange import SegmentExchange
 from coframe.storage.blobs.service import serve_peer_port
@@ -198,6 +199,8 @@ class BlobStore:
     def _can_store(self, byte_count: int, local_bytes: int, available: list[int]) -> bool:
         """``available`` has the nodes' available bytes, in descending order."""
         fault_tolerance = self.peers.fault_tolerance
+        if self._places_by_region():  # A node of a checking region stores up to this much more than an equal share.
+            byte_count *= REGIONAL_SIZE_FACTOR
         for node_count in range(len(available), fault_tolerance, -1):
             data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
             stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
@@ -208,6 +211,13 @@ class BlobStore:
     def get_at_rest_piece(self, blob: BlobRef) -> Piece:
         """Return what a node stores of ``blob`` after its round has ended."""
         return choose_at_rest_piece(blob, self.peers.node_count, self.options.redundancy)
+
+    def is_at_rest(self, holdings: Holdings) -> bool:
+        """Return whether a blob keeps the pieces of its write, because recoding would move it between regions again."""
+        return self._places_by_region() and has_regional_write(holdings, self.peers.node_count)
+
+    def _places_by_region(self) -> bool:
+        return self.options.redundancy is Redundancy.CODED and has_distant_regions(self.peers.health.view)
 
     def _choose_piece(self, blob: BlobRef) -> Piece:
         """Return the piece with the most data shards that a write of ``blob`` may use."""

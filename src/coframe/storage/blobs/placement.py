@@ -1,0 +1,44 @@
+"""Where a submission's pieces go in a pool whose regions are far apart. All functions are pure.
+
+Both checking regions must read every delta. With all its pieces in those two regions, the bytes that make it durable
+are the ones that they read, and no write waits for a third region. ``journal/regional-placement.md`` has the costs.
+"""
+
+from collections import Counter
+from itertools import combinations
+
+from coframe.protocol.health import HealthView
+from coframe.storage.blobs.layout import Holdings, get_fault_tolerance
+
+MIN_DISTANT_ROUND_TRIP_S = 0.02  # Nearer regions are zones of one data centre, where disks cost more than links.
+REGIONAL_SIZE_FACTOR = 2  # The pieces of a regional write take at most this many times the blob's size.
+
+
+def has_distant_regions(view: HealthView) -> bool:
+    return any(
+        view.get_region(first) != view.get_region(second)
+        and view.get_round_trip_s(first, second) >= MIN_DISTANT_ROUND_TRIP_S
+        for first, second in combinations(range(len(view.states)), 2)
+    )
+
+
+def select_regional_nodes(view: HealthView, node_count: int) -> frozenset[int]:
+    """Return all nodes of the checking regions, or none if those are near or too small for a compact code."""
+    regions = set(map(view.get_region, view.checking_nodes if has_distant_regions(view) else ()))
+    nodes = frozenset(index for index in range(node_count) if view.get_region(index) in regions)
+    fault_tolerance = get_fault_tolerance(node_count)
+    data_shard_count = len(nodes) - fault_tolerance
+    return nodes if 0 < len(nodes) <= REGIONAL_SIZE_FACTOR * data_shard_count else frozenset()
+
+
+def has_regional_write(holdings: Holdings, node_count: int) -> bool:
+    """Return whether the serving nodes hold a write within ``REGIONAL_SIZE_FACTOR`` that left out a node.
+
+    Further pieces do not count: a node that added one would otherwise wait for ever for the others to recode.
+    """
+    holder_counts = Counter(code for node_index, codes in holdings.items() if node_index < node_count for code in codes)
+    fault_tolerance = get_fault_tolerance(node_count)
+    return any(
+        code + fault_tolerance <= min(count, REGIONAL_SIZE_FACTOR * code, node_count - 1)
+        for code, count in holder_counts.items()
+    )

@@ -1,0 +1,112 @@
+"""In a pool whose regions are far apart, a submission crosses between them once, for storage and the second check."""
+
+from collections import Counter
+
+import pytest
+
+from coframe.protocol.health import HealthView, NodeState
+from coframe.storage.blobs.layout import STRIPE_SIZE
+from coframe.storage.blobs.messages import Ping, ReadChunk
+from coframe.storage.blobs.peers import Peer
+from coframe.storage.blobs.placement import select_regional_nodes
+from tests.storage.blobs.maintained_cluster import MaintainedCluster
+from tests.storage.blobs.store_cluster import wait_until
+
+BLOB_SIZE = 1 << 20
+
+
+def build_view(regions: str, node_index: int = 0, round_trip_ms: int = 70) -> HealthView:
+    """``regions`` has one letter for each node. Regions a and b check."""
+    rows = tuple(tuple(round_trip_ms * (source != target) for target in regions) for source in regions)
+    checking_nodes = tuple(index for index, region in enumerate(regions) if region in "ab")
+    states = (NodeState.HEALTHY,) * len(regions)
+    return HealthView(node_index, states, tuple(regions), rows, checking_nodes=checking_nodes)
+
+
+async def start_regions(start_cluster, regions: str):
+    cluster = await start_cluster(len(regions))
+    for node, store in cluster.stores.items():
+        store.peers.health.adopt_view(build_view(regions, node))
+    return cluster
+
+
+@pytest.fixture
+def body_bytes(monkeypatch):
+    """The bytes of all request and reply bodies, by the pair of nodes."""
+    counts, send_request = Counter(), Peer.send_request
+
+    async def count_bodies(peer, request, body):
+        pair = peer._network.node_index, peer._node_index
+        counts[pair] += len(body) + (
+            request.piece.get_chunk_size(request.stripe_index) if isinstance(request, ReadChunk) else 0
+        )
+        return await send_request(peer, request, body)
+
+    monkeypatch.setattr(Peer, "send_request", count_bodies)
+    return counts
+
+
+def count_cross_region_bytes(body_bytes, regions: str) -> int:
+    return sum(count for (source, target), count in body_bytes.items() if regions[source] != regions[target])
+
+
+@pytest.mark.parametrize(
+    ("regions", "expected_nodes"),
+    [("aabbc", {0, 1, 2, 3}), ("abc", {0, 1}), ("aaabbbc", set(range(6))), ("abcde", set()), ("aaabbcc", set())],
+)
+def test_regions_hold_the_pieces_only_if_those_take_at_most_twice_the_size(regions, expected_nodes):
+    assert select_regional_nodes(build_view(regions), len(regions)) == expected_nodes
+
+
+def test_zones_of_one_data_centre_are_not_distant():
+    assert not select_regional_nodes(build_view("aabbc", round_trip_ms=8), 5)
+
+
+@pytest.mark.parametrize("size", [BLOB_SIZE, 2 * STRIPE_SIZE])
+@pytest.mark.parametrize(("regions", "code"), [("abc", 1), ("aabbc", 2), ("aaabbbc", 3)])
+async def test_submission_crosses_regions_once_until_it_is_at_rest(start_cluster, body_bytes, regions, code, size):
+    cluster = await start_regions(start_cluster, regions)
+    pool = MaintainedCluster(cluster)
+    blob = await pool.save_blob(size)
+    pool.check_invariant()
+    for node in range(len(regions) - 1):
+        await pool.check_reads(node)
+    await pool.end_round()
+    assert cluster.get_holdings(blob) == {node: [code] for node in range(len(regions) - 1)}
+    assert size <= count_cross_region_bytes(body_bytes, regions) <= 1.001 * size
+
+
+async def test_third_region_stands_in_for_an_absent_node(start_cluster):
+    cluster = await start_regions(start_cluster, "aabbc")
+    pool = MaintainedCluster(cluster)
+    await cluster.stop_node(3)
+    blob = await pool.save_blob(BLOB_SIZE)
+    assert cluster.get_holdings(blob) == {0: [2], 1: [2], 2: [2], 4: [2]}
+    pool.check_invariant()
+
+
+async def test_full_copies_from_the_loss_of_a_region_are_recoded(start_cluster):
+    cluster = await start_regions(start_cluster, "aabbc")
+    pool = MaintainedCluster(cluster)
+    for node in (2, 3):
+        await cluster.stop_node(node)
+    await cluster.stores[0].peers.query_nodes(Ping())  # Otherwise the write first tries the lost nodes.
+    blob = await pool.save_blob(BLOB_SIZE)
+    assert cluster.get_holdings(blob) == {0: [1], 1: [1], 4: [1]}
+    for node in (2, 3):
+        await cluster.start_node(node)
+        cluster.stores[node].peers.health.adopt_view(build_view("aabbc", node))
+    await wait_until(lambda: all(len(store.peers.list_live_nodes()) == 5 for store in cluster.stores.values()))
+    await pool.end_round()
+    assert cluster.get_holdings(blob) == {node: [3] for node in range(5)}
+
+
+async def test_wiped_holder_of_a_regional_write_is_repaired(start_cluster):
+    cluster = await start_regions(start_cluster, "aabbc")
+    pool = MaintainedCluster(cluster)
+    await pool.save_blob(BLOB_SIZE)
+    await pool.end_round()
+    await cluster.wipe_node(1)
+    cluster.stores[1].peers.health.adopt_view(build_view("aabbc", 1))
+    await pool.run_until_idle()
+    pool.check_invariant()
