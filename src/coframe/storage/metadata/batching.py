@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from coframe.concurrency.tasks import start_task
 from coframe.storage.metadata.store import Transaction
 
-# A batch fills while the previous one is in flight, so a lone transaction does not wait. It waits at most until the next
-# tick of the wall clock, at which the other processes of a loaded or distant pool send too.
+# A batch fills while the previous one is in flight, so a lone transaction does not wait. It waits at most until the
+# next tick of the wall clock, at which the other processes of a loaded or distant pool send too.
 FLUSH_TICK_S = 0.05
 MAX_BATCH_LENGTH = 64
 MAX_BATCHED_BYTES = 16 << 10  # Of one transaction.
