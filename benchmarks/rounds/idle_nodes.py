@@ -13,7 +13,13 @@ from coframe.testbed.options import SimulationOptions
 from coframe.testbed.runner import open_simulation
 from coframe.testbed.workload import PoolSpec, RunSpec, Workload
 
-ROLES = {"api_worker": "api", "core_worker": "core", "maintenance_worker": "maintenance", "etcd": "etcd", "run": "supervisor"}
+ROLES = {
+    "api_worker": "api",
+    "core_worker": "core",
+    "maintenance_worker": "maintenance",
+    "etcd": "etcd",
+    "run": "supervisor",
+}
 
 
 def measure_cpu_times() -> Counter[str]:
@@ -26,7 +32,9 @@ def measure_cpu_times() -> Counter[str]:
 
 
 async def measure_idle_cores(arguments: argparse.Namespace, directory: Path) -> dict[str, float]:
-    pool = PoolSpec(node_count=arguments.node_count, local_steps=8, node={"api_worker_count": arguments.api_worker_count})
+    pool = PoolSpec(
+        node_count=arguments.node_count, local_steps=8, node={"api_worker_count": arguments.api_worker_count}
+    )
     workload = Workload(pool=pool, run=RunSpec(participant_count=3, round_count=2))
     async with open_simulation(workload, SimulationOptions(directory, process_count=1)) as simulation:
         await simulation.run_round()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from coframe.node.rounds.round_trips import WINDOW_S, RoundTripEstimator
+from coframe.node.detection.round_trips import WINDOW_S, RoundTripEstimator
 from coframe.protocol.health import HealthView, NodeState
 
 

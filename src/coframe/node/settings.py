@@ -23,6 +23,7 @@ NODE_SET_HASHES_FILE_NAME = "nodes.hashes"
 LOOPBACK_HOST = "127.0.0.1"
 ALL_INTERFACES = "::"  # As a listen host: both IPv4 and IPv6.
 PORTS_PER_NODE = 5
+ELECTION_ROUND_TRIP_COUNT = 3
 MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds about 150 MB.
 MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 8  # Each holds about 50 MB with the full preset.
 
@@ -44,6 +45,14 @@ class EtcdOptions(Message, frozen=True):
                 f"election_timeout_ms is {self.election_timeout_ms}, expected at least 5 times "
                 f"heartbeat_interval_ms ({self.heartbeat_interval_ms})"
             )
+
+    def scale_to_round_trip(self, round_trip_s: float) -> "EtcdOptions":
+        """An election takes two round trips. A longer timeout than this would delay the failover, and gain nothing."""
+        factor = max(1.0, ELECTION_ROUND_TRIP_COUNT * 1000 * round_trip_s / self.election_timeout_ms)
+        interval_ms = int(factor * self.heartbeat_interval_ms)
+        return replace(
+            self, heartbeat_interval_ms=interval_ms, election_timeout_ms=int(factor * self.election_timeout_ms)
+        )
 
 
 class NodeOptions(Message, frozen=True, kw_only=True):

@@ -60,6 +60,7 @@ def failing_node(tmp_path, monkeypatch):
         ssl_context=None,
         has_duplicate=False,
         poll_nodes=poll_nodes,
+        measure_round_trips=AsyncMock(),
         adopt_node_set=lambda _: False,
         describe_identity_problem=lambda: None,
     )

@@ -115,10 +115,11 @@ async def test_a_node_that_cannot_replay_its_log_in_time_yields_to_an_equally_re
 
 
 @pytest.mark.parametrize(
-    ("election_timeout_ms", "latency_s", "expected"), [(100, 0.9, True), (500, 1.1, False), (5000, 4, True)]
+    ("election_timeout_ms", "round_trip_s", "latency_s", "expected"),
+    [(100, 0, 0.9, True), (500, 0, 1.1, False), (5000, 0, 4, True), (500, 0.25, 1.1, True)],
 )
-async def test_the_probe_timeout_grows_with_the_election_timeout(
-    tmp_path, monkeypatch, election_timeout_ms, latency_s, expected
+async def test_the_probe_timeout_grows_with_the_election_timeout_and_the_round_trip(
+    tmp_path, monkeypatch, election_timeout_ms, round_trip_s, latency_s, expected
 ):
     async def call_once(_method, _request, timeout_s):
         if timeout_s < latency_s:
@@ -130,6 +131,7 @@ async def test_the_probe_timeout_grows_with_the_election_timeout(
         settings=SimpleNamespace(node_index=0, etcd=SimpleNamespace(election_timeout_ms=election_timeout_ms)),
         node_set=NodeSet.build_initial(ADDRESSES[:3]),
         member=MemberStatus("running", ""),
+        round_trip_s=round_trip_s,
         poll_nodes=AsyncMock(return_value=[None] * 3),
     )
     monkeypatch.setattr(member_module, "asyncio", SimpleNamespace(sleep=AsyncMock(side_effect=InterruptedError)))

@@ -17,7 +17,7 @@ from coframe.node.etcd.guard import VoterView
 from coframe.node.etcd.membership import MemberChange, plan_exclusion
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, PROBE_TIMEOUT_S
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
-from coframe.node.etcd.supervisor_api import CONNECTION_ERRORS, open_status_session
+from coframe.node.etcd.supervisor_api import CONNECTION_ERRORS, get_status_timeout_s, open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.errors import UnavailableError
@@ -29,13 +29,18 @@ from coframe.storage.metadata.gateway import EtcdGateway
 # A silent member may be paused or cut off, and resumes faster than it rejoins. One that has exited never resumes.
 SILENCE_TIMEOUT_S = MAX_STALL_S
 STOP_TIMEOUT_S = 6.0  # For an election, a probe and the removal.
+STOP_ROUND_TRIP_COUNT = 16
 
 log = structlog.get_logger()
 
 
-async def fetch_voter_view(gateway: EtcdGateway, epoch: int) -> tuple[VoterView, int]:
+async def fetch_voter_view(
+    gateway: EtcdGateway, epoch: int, previous: tuple[VoterView, int] | None
+) -> tuple[VoterView, int]:
     """Return the voters that this member has applied, and a Raft index up to which it had applied all entries."""
     applied_index = int((await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S))["raftAppliedIndex"])
+    if previous is not None and previous[1] == applied_index:
+        return previous
     members = (await gateway.call_once("cluster/member/list", {}, PROBE_TIMEOUT_S))["members"]
     urls = sorted(member["peerURLs"][0] for member in members if not member.get("isLearner"))
     return VoterView(epoch, tuple(urls)), applied_index
@@ -50,7 +55,10 @@ class VoterExcluder:
     async def _is_member_down(self, session: aiohttp.ClientSession, url: str, silence_timeout_s: float) -> bool:
         started_at = time.monotonic()
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(f"{url}/version") as response:
+            async with (
+                asyncio.timeout(get_status_timeout_s(self._state.round_trip_s)),
+                session.get(f"{url}/version") as response,
+            ):
                 await response.read()
         except CONNECTION_ERRORS as error:
             is_refused = isinstance(getattr(error, "os_error", None), ConnectionRefusedError)
@@ -98,7 +106,8 @@ class VoterExcluder:
         """Before an orderly stop that ends the quorum, have the remaining members see the removal."""
         state = self._state
         with suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(STOP_TIMEOUT_S), open_status_session(state.ssl_context) as session:
+            timeout_s = STOP_TIMEOUT_S + STOP_ROUND_TRIP_COUNT * state.round_trip_s
+            async with asyncio.timeout(timeout_s), open_status_session(state.ssl_context) as session:
                 if not await self._exclude_voter(session, 0):
                     return
                 urls = tuple(sorted(await fetch_voter_urls(self._gateway)))

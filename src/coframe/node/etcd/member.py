@@ -39,6 +39,7 @@ from coframe.node.etcd.quorum import (
     POLL_INTERVAL_S,
     PROBE_TIMEOUT_S,
     fetch_revision,
+    get_read_timeout_s,
     probe_member,
     wait_for_quorum,
 )
@@ -185,7 +186,9 @@ class EtcdMember:
     def _start_etcd(self, peer_urls: list[str], token: str | None = None) -> AbstractAsyncContextManager[EtcdProcess]:
         # etcd cannot bind the socket that a crash has left.
         self._directory.etcd_member_socket_path.unlink(missing_ok=True)
-        options = build_member_options(self._directory, self._settings, peer_urls, token)
+        timers = self._settings.etcd.scale_to_round_trip(self._state.round_trip_s)
+        log.info("etcd_starting", election_timeout_ms=timers.election_timeout_ms, round_trip_s=self._state.round_trip_s)
+        options = build_member_options(self._directory, replace(self._settings, etcd=timers), peer_urls, token)
         return run_etcd(self._settings.etcd.executable, options, self._directory.path)
 
     async def _wait_for_action(self) -> tuple[Action, Statuses]:
@@ -228,6 +231,7 @@ class EtcdMember:
 
     async def _start_member(self, stack: AsyncExitStack) -> EtcdProcess:
         action, statuses = await run_until_first(self._raise_on_readable_log(), self._wait_for_action())
+        await self._state.measure_round_trips(statuses)
         if action is Action.REJOIN:
             return await self._rejoin_cluster(stack, statuses)
         if action is Action.FOUND:
@@ -376,7 +380,7 @@ class EtcdMember:
                 await process.run_while_alive(changes.promote_learner(learner))
                 reach_crash_point(RejoinStep.AFTER_LEARNER_PROMOTED)
                 try:
-                    async with asyncio.timeout(ANNOUNCEMENT_TIMEOUT_S):
+                    async with asyncio.timeout(get_read_timeout_s(state.round_trip_s, ANNOUNCEMENT_TIMEOUT_S)):
                         await process.run_while_alive(wait_for_quorum(self._gateway))
                 except TimeoutError:
                     await stack.aclose()
@@ -391,13 +395,13 @@ class EtcdMember:
         timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
         observed = None
         while True:
-            has_quorum, is_leader = await probe_member(self._gateway, timeout_s)
+            has_quorum, is_leader = await probe_member(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             with suppress(UnavailableError):
-                observed = await fetch_voter_view(self._gateway, self._epoch)
-                state.member = replace(state.member, voters=observed[0])
+                observed = await fetch_voter_view(self._gateway, self._epoch, observed)
+                state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
                 self._on_caught_up()
                 self._retry_delay_s, self._has_failed, self._founding_count = MIN_RETRY_DELAY_S, False, 0

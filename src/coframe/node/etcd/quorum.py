@@ -2,6 +2,7 @@
 
 import asyncio
 
+from coframe.node.detection.round_trips import MAX_ROUND_TRIP_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -9,6 +10,12 @@ POLL_INTERVAL_S = 0.05
 IDLE_POLL_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 1.0
 PROBE_REQUEST = {"key": b"probe"}
+# A read waits for the one in progress, and each takes a round trip to the leader and the leader's to a majority.
+READ_ROUND_TRIP_COUNT = 4
+
+
+def get_read_timeout_s(round_trip_s: float, local_timeout_s: float = PROBE_TIMEOUT_S) -> float:
+    return local_timeout_s + READ_ROUND_TRIP_COUNT * round_trip_s
 
 
 async def is_member_leader(gateway: EtcdGateway, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
@@ -32,5 +39,5 @@ async def fetch_revision(gateway: EtcdGateway) -> int:
 
 
 async def wait_for_quorum(gateway: EtcdGateway) -> None:
-    while not (await probe_member(gateway))[0]:
+    while not (await probe_member(gateway, get_read_timeout_s(MAX_ROUND_TRIP_S)))[0]:
         await asyncio.sleep(POLL_INTERVAL_S)

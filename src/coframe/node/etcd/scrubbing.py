@@ -19,8 +19,9 @@ from typing import Any, NoReturn
 import structlog
 
 from coframe.concurrency.tasks import run_until_first, start_task
-from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, PROBE_REQUEST, PROBE_TIMEOUT_S, fetch_revision
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, PROBE_REQUEST, fetch_revision, get_read_timeout_s
 from coframe.node.etcd.rejoin import list_members
+from coframe.node.etcd.supervisor_api import get_status_timeout_s
 from coframe.node.etcd.supervisor_calls import request_verification
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.protocol.errors import IntegrityError, UnavailableError
@@ -126,26 +127,33 @@ class Scrubber:
 
     async def _repeat_revision_checks(self) -> None:
         while True:
-            nodes = self._state.node_set.nodes
+            nodes, equal_index = self._state.node_set.nodes, None
             async with self._connect_peers() as peers:
                 while nodes == self._state.node_set.nodes:
-                    with suppress(UnavailableError):
-                        await self.compare_revisions(peers)
+                    # A member that has applied no entry since it equaled a majority cannot have diverged.
+                    if (applied_index := self._state.applied_index) != equal_index:
+                        with suppress(UnavailableError):
+                            equal_index = applied_index if await self.compare_revisions(peers) else None
                     await asyncio.sleep(REVISION_CHECK_INTERVAL_S)
 
-    async def compare_revisions(self, peers: Sequence[EtcdGateway]) -> None:
-        """All reads are linearizable, so an equal member's revision lies between two of this member's."""
-        for _ in range(REVISION_MISMATCH_COUNT):
+    async def compare_revisions(self, peers: Sequence[EtcdGateway]) -> bool:
+        """Return whether a majority is equal. All reads are linearizable, so its revisions lie between two own ones."""
+        timeout_s = get_read_timeout_s(self._state.round_trip_s, get_status_timeout_s(self._state.round_trip_s))
+        for attempt in range(1, REVISION_MISMATCH_COUNT + 1):
             first = await self._gateway.call_once("kv/range", PROBE_REQUEST)
-            replies = await self._read_peers(peers, PROBE_REQUEST, first, PROBE_TIMEOUT_S)
+            replies = await self._read_peers(peers, PROBE_REQUEST, first, timeout_s)
             lowest, highest = int(first["header"]["revision"]), await fetch_revision(self._gateway)
             revisions = {member_id: int(reply["header"]["revision"]) for member_id, reply in replies.items()}
             equal_count = 1 + sum(lowest <= revision <= highest for revision in revisions.values())
             ahead_count = sum(revision > highest for revision in revisions.values())
             behind_count = sum(revisions[member_id] < lowest for member_id in self._trusted_ids & revisions.keys())
             if equal_count >= self._majority or not (ahead_count or behind_count >= self._majority):
-                return
-        self._raise_damage(f"it has revision {highest}, and the other members have {sorted(revisions.values())}")
+                break
+            if attempt == REVISION_MISMATCH_COUNT:
+                self._raise_damage(
+                    f"it has revision {highest}, and the other members have {sorted(revisions.values())}"
+                )
+        return equal_count >= self._majority
 
     async def _repeat_passes(self) -> None:
         with suppress(UnavailableError):

@@ -2,6 +2,8 @@
 
 import asyncio
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 
@@ -10,6 +12,8 @@ import msgspec
 from aiohttp import web
 
 from coframe.concurrency.name_lookups import HostResolver
+from coframe.concurrency.tasks import start_task
+from coframe.node.detection.round_trips import MAX_ROUND_TRIP_S, RoundTripEstimator
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
@@ -22,10 +26,12 @@ STATUS_PATH = "/status"
 NODE_SET_PATH = "/node-set"
 NODE_INDEX_HEADER = "Coframe-Node-Index"  # Of the node that sends a status.
 STATUS_TIMEOUT_S = 1.0
+CONNECTION_ROUND_TRIP_COUNT = 3  # TCP's handshake, TLS's, and the request.
 # A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError, ValueError)
 
 OwnCalls = Mapping[str, Callable[[bytes], Awaitable[object]]]
+RoundTrips = defaultdict[NodeAddress, RoundTripEstimator]
 
 
 class OtherNodeError(CoframeError):
@@ -83,32 +89,47 @@ async def serve_supervisor_api(
         await runner.cleanup()
 
 
+def get_status_timeout_s(round_trip_s: float) -> float:
+    return STATUS_TIMEOUT_S + CONNECTION_ROUND_TRIP_COUNT * round_trip_s
+
+
 def open_status_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context, resolver=HostResolver()))
 
 
-async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddress]) -> list[MemberStatus | Exception]:
-    """Return every node's status, or the error if it does not reply within ``STATUS_TIMEOUT_S``."""
+async def fetch_replies(
+    session: aiohttp.ClientSession, nodes: Sequence[NodeAddress], round_trips: RoundTrips | None = None
+) -> list[MemberStatus | Exception]:
+    """Return every node's status, or the error if it does not reply in time. Each reply updates ``round_trips``."""
+    estimators = defaultdict(RoundTripEstimator) if round_trips is None else round_trips
 
-    async def fetch_reply(index: int, node: NodeAddress) -> MemberStatus | Exception:
+    async def send_request(index: int, node: NodeAddress) -> MemberStatus | Exception:
+        sent_at, timeout_s = time.monotonic(), get_status_timeout_s(MAX_ROUND_TRIP_S)
         try:
-            async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(node.supervisor_url + STATUS_PATH) as response:
+            async with asyncio.timeout(timeout_s), session.get(node.supervisor_url + STATUS_PATH) as response:
                 status = decode_message(await response.read(), MemberStatus)
+                estimators[node].record_sample(time.monotonic() - sent_at, sent_at)
                 actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
                 return status if actual_index == str(index) else OtherNodeError(actual_index, index, status)
         except (*CONNECTION_ERRORS, RefusalError) as error:
             return error
 
+    async def fetch_reply(index: int, node: NodeAddress) -> MemberStatus | Exception:
+        # A late request continues. On a link of unknown length, its connection lets the next one succeed.
+        request = start_task(send_request(index, node))
+        await asyncio.wait([request], timeout=get_status_timeout_s(estimators[node].round_trip_ms / 1000))
+        return request.result() if request.done() else TimeoutError()
+
     return list(await asyncio.gather(*map(fetch_reply, range(len(nodes)), nodes)))
 
 
 async def send_node_set(
-    session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet, pool_id: str | None
+    session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet, pool_id: str | None, round_trip_s: float
 ) -> None:
     """Try once, and ignore any failure."""
     url = f"{node.supervisor_url}{NODE_SET_PATH}?pool={pool_id or ''}"
     with suppress(*CONNECTION_ERRORS):
-        async with asyncio.timeout(STATUS_TIMEOUT_S), session.put(url, data=encode_message(node_set)):
+        async with asyncio.timeout(get_status_timeout_s(round_trip_s)), session.put(url, data=encode_message(node_set)):
             pass
 
 

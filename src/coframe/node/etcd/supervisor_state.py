@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import ssl
+from collections import defaultdict
 from collections.abc import Sequence
 
 import aiohttp
@@ -12,9 +13,10 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
 from coframe.node.certificates import append_advice, describe_invalid_certificate
-from coframe.node.etcd.guard import MemberStatus
+from coframe.node.detection.round_trips import MIN_SAMPLE_COUNT, RoundTripEstimator
+from coframe.node.etcd.guard import MemberStatus, Statuses
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.supervisor_api import OtherNodeError, fetch_replies, send_node_set
+from coframe.node.etcd.supervisor_api import OtherNodeError, RoundTrips, fetch_replies, send_node_set
 from coframe.node.keys.key_files import read_trust_chain
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
@@ -48,10 +50,24 @@ class SupervisorState:
         self.has_duplicate = False  # In the last poll, another process answered at this node's address.
         self.has_served = False  # The store has served since this process started.
         self.start_id = secrets.token_hex(16)
+        self.applied_index = 0  # Of the running member's Raft log, at its last probe.
+        self._round_trips: RoundTrips = defaultdict(RoundTripEstimator)
         self._session = session
         self._pool_id: str | None = None
         self._foreign_indices: list[int] = []
         self._peer_certificate_problem: str | None = None
+
+    @property
+    def round_trip_s(self) -> float:
+        """The longest measured round trip to a node."""
+        return max(self._round_trips[node].round_trip_ms for node in self.node_set.nodes) / 1000
+
+    async def measure_round_trips(self, statuses: Statuses) -> None:
+        """Complete the estimates of the nodes that have a status."""
+        nodes = [node for node, status in zip(self.node_set.nodes, statuses, strict=False) if status]
+        for _ in range(MIN_SAMPLE_COUNT - 1):
+            nodes = [node for node in nodes if not self._round_trips[node].is_measured]
+            await fetch_replies(self._session, nodes, self._round_trips)
 
     def get_pool_id(self) -> str | None:
         """Return None until the node has a trust chain. It then joins whichever pool the other nodes serve."""
@@ -103,7 +119,7 @@ class SupervisorState:
     async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
         """Return the statuses of ``nodes``, and adopt the newest node set among them."""
         statuses: list[MemberStatus | None] = []
-        replies, self._peer_certificate_problem = await fetch_replies(self._session, nodes), None
+        replies, self._peer_certificate_problem = await fetch_replies(self._session, nodes, self._round_trips), None
         self._foreign_indices = []
         for index, reply in enumerate(replies):
             status = reply.status if isinstance(reply, OtherNodeError) else reply
@@ -140,7 +156,9 @@ class SupervisorState:
         """Keep telling node 0. Restored from the time when it was the only node, it would ask no other."""
         while True:
             await self.changes.wait_until(lambda: self.node_set.generation and self.settings.node_index)
-            await send_node_set(self._session, self.node_set.nodes[0], self.node_set, self.get_pool_id())
+            await send_node_set(
+                self._session, self.node_set.nodes[0], self.node_set, self.get_pool_id(), self.round_trip_s
+            )
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
 
     async def update_outdated_nodes(self) -> None:
@@ -152,9 +170,11 @@ class SupervisorState:
         if len(node_set.nodes) == 1 or not is_listed(self.settings, node_set.nodes):
             return
         # Not ``fetch_statuses``: a node with a quorum must adopt no node set from these replies.
-        for node, reply in zip(node_set.nodes, await fetch_replies(self._session, node_set.nodes), strict=True):
+        for node, reply in zip(
+            node_set.nodes, await fetch_replies(self._session, node_set.nodes, self._round_trips), strict=True
+        ):
             if isinstance(reply, MemberStatus) and not reply.has_quorum and reply.generation < node_set.generation:
-                await send_node_set(self._session, node, node_set, self.get_pool_id())
+                await send_node_set(self._session, node, node_set, self.get_pool_id(), self.round_trip_s)
 
     async def monitor_node_generations(self) -> None:
         """Separate from ``announce_node_set``, which a node that times out must not delay."""

@@ -23,8 +23,8 @@ from coframe.concurrency.timing import (
     SLOW_NODE_EXPIRY_S,
 )
 from coframe.node.control import ControlClient
+from coframe.node.detection.round_trips import RoundTripEstimator
 from coframe.node.rounds.clock_rates import ClockRates
-from coframe.node.rounds.round_trips import RoundTripEstimator
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import Count, Message

@@ -28,7 +28,7 @@ from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.cross_check import ATTESTATIONS_PATH
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.estimates import estimate_round_times
-from coframe.node.rounds.leadership import resign_while_slow
+from coframe.node.rounds.leadership import resign_while_remote, resign_while_slow
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
@@ -231,6 +231,7 @@ async def run_core_worker(node_directory: Path) -> None:
                 worker.free_ended_rounds(),
                 worker.raise_after_rewrite(),
                 resign_while_slow(runtime, worker.peers),
+                resign_while_remote(runtime, worker.peers),
             )
 
 

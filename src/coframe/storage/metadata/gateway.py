@@ -139,6 +139,14 @@ class EtcdGateway:
             for attempt in attempts:
                 _abandon_attempt(attempt)
 
+    async def fetch_metrics(self) -> str:
+        """Return the member's metrics in the Prometheus text format."""
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S), self._session.get(f"{self.url}/metrics") as response:
+                return await response.text()
+        except _TRANSPORT_ERRORS as error:
+            raise UnavailableError(f"etcd did not send its metrics: {error!r}") from error
+
     async def stream(self, method: str, request: Mapping[str, Any]) -> AsyncGenerator[Reply, None]:
         """Yield the results of a streaming call. Raises ``UnavailableError`` when the stream ends."""
         try:

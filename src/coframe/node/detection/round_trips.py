@@ -1,4 +1,4 @@
-"""Estimates the round trip of a link without its queues, from the durations of the heartbeats."""
+"""Estimates the round trip of a link without its queues, from the durations of small requests."""
 
 import math
 
@@ -18,6 +18,10 @@ class RoundTripEstimator:
         self._window_started_at = -math.inf
         self._minimum_s = self._previous_minimum_s = math.inf
 
+    @property
+    def is_measured(self) -> bool:
+        return self._sample_count >= MIN_SAMPLE_COUNT
+
     def record_sample(self, duration_s: float, now: float) -> None:
         if now - self._window_started_at >= WINDOW_S:
             self._window_started_at, self._previous_minimum_s, self._minimum_s = now, self._minimum_s, math.inf
@@ -26,5 +30,5 @@ class RoundTripEstimator:
         minimum_s = min(self._minimum_s, self._previous_minimum_s, MAX_ROUND_TRIP_S)
         estimate_ms = round(1000 * minimum_s) if minimum_s >= MIN_ROUND_TRIP_S else 0
         is_large_change = abs(estimate_ms - self.round_trip_ms) > MIN_CHANGE_FRACTION * self.round_trip_ms
-        if self._sample_count >= MIN_SAMPLE_COUNT and is_large_change:
+        if self.is_measured and is_large_change:
             self.round_trip_ms = estimate_ms

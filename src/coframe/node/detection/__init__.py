@@ -1,0 +1,1 @@
+"""Failure detection: which nodes are healthy, and how far apart they are."""
