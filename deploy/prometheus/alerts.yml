@@ -14,6 +14,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} lags behind the others. Check its disk, link and CPU."
+      - alert: CoframeNodeComputesWrongly
+        expr: max by (node) (coframe_wrong_result_round) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Other regions outvoted a result of node {{ $labels.node }} in round {{ $value }}. Test or replace it."
       - alert: CoframeQuorumLost
         expr: (sum(coframe_node_available) or vector(0)) * 2 <= count(up{job="coframe"})
         for: 1m

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from coframe.testbed.campaigns import draw_fault_workload
-from coframe.testbed.workload import RATE_LIMIT_ACTIONS, Action, Fault, Trigger
+from coframe.testbed.workload import RATE_LIMIT_ACTIONS, WRONG_RESULT_ACTIONS, Action, Fault, Trigger
 from tests.system.workloads import build_workload, run_workload
 
 SITE_COUNT = 3
@@ -40,7 +40,9 @@ def test_other_faults_during_audits_lose_no_delta(tmp_path: Path) -> None:
             duration_s=2,
             rate_mb_s=0.1 if action in RATE_LIMIT_ACTIONS else None,
         )
-        for number, action in enumerate((action for action in Action if action is not Action.KILL), 1)
+        for number, action in enumerate(
+            (action for action in Action if action not in (Action.KILL, *WRONG_RESULT_ACTIONS)), 1
+        )
     ]
     check_every_round_publishes(faults, tmp_path)
 

@@ -11,6 +11,7 @@ from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.rounds import RefusedAttempt
 from coframe.protocol.site_errors import SiteErrorSummary
+from coframe.protocol.wrong_results import WrongResult
 
 STATUS_PATH = "/v1/status"
 MEMBER_STATUS_PATH = "/v1/status/members"
@@ -83,6 +84,7 @@ class NodeStatus(Struct, frozen=True):
     is_restarting: bool = False  # A restart of the workers explains that it is slow or down, or has a storage error.
     region: str | None = None
     has_certified_key: bool = True  # If not, it serves no site.
+    has_wrong_result: bool = False  # ``PoolStatus.wrong_results`` has the details.
 
     @property
     def is_available(self) -> bool:
@@ -96,6 +98,8 @@ class NodeStatus(Struct, frozen=True):
     def description(self) -> str:
         if self.is_available and not self.has_certified_key:
             return f"{self.state}, no certified key"
+        if self.has_wrong_result:
+            return f"{self.state}, wrong results"
         if self.is_restarting:
             return f"{self.state}, starting" if self.is_available else "restarting"
         return f"{self.state}, slow" if self.is_slow and self.is_available else self.state
@@ -208,3 +212,4 @@ class PoolStatus(Struct, frozen=True):
     site_errors: SiteErrorSummary = SiteErrorSummary()  # Of the head revision, as the sites report them.
     progress_notices: list[str] = []  # Those of ``notices`` that report no fault.
     recovery: RecoveryStatus = RecoveryStatus()
+    wrong_results: list[WrongResult] = []  # The newest of each node, if it is recent.

@@ -8,6 +8,7 @@ from coframe.storage.crash_points import CrashPoint
 from coframe.testbed.population import create_generator
 from coframe.testbed.workload import (
     RATE_LIMIT_ACTIONS,
+    WRONG_RESULT_ACTIONS,
     Action,
     Behavior,
     Distribution,
@@ -51,7 +52,9 @@ def draw_fault_workload(
 ) -> Workload:
     """Return one to three faults a round, which may overlap, among sites that also misbehave."""
     generator = create_generator(seed, "fault workload")
-    actions = [action for action in Action if has_slowdowns or action not in SLOWDOWN_ACTIONS]
+    # A wrong result beside another fault can leave two regions that differ, and those may skip the round.
+    excluded_actions = WRONG_RESULT_ACTIONS if has_slowdowns else WRONG_RESULT_ACTIONS | SLOWDOWN_ACTIONS
+    actions = [action for action in Action if action not in excluded_actions]
     faults: list[Fault] = []
     round_number = 0
     while len(faults) < fault_count:

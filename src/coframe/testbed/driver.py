@@ -20,6 +20,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.round_budget import fit_round_budget
 from coframe.protocol.rounds import RoundReport, RoundResult
+from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.testbed.barrier import BarrierServer, derive_barrier_token
 from coframe.testbed.checker import EndedRound
@@ -31,11 +32,13 @@ from coframe.testbed.observations import Observations
 from coframe.testbed.progress import ProgressCallback, RoundFinished, StageProgress
 from coframe.testbed.summary import RoundSummary, summarize_round
 from coframe.testbed.worker_pool import Stage
-from coframe.testbed.workload import Workload
+from coframe.testbed.workload import WRONG_RESULT_ACTIONS, Workload
 
 PROGRESS_INTERVAL_S = 0.2
 HEAD_POLL_INTERVAL_S = 0.25
 STALL_TIMEOUT_S = 300.0
+NAMING_TIMEOUT_S = 10.0
+NAMING_POLL_S = 0.25
 
 T = TypeVar("T")
 
@@ -131,6 +134,25 @@ class Simulation:
         )
         self.on_progress(RoundFinished(summary, result, report))
         return summary
+
+    async def list_wrong_nodes(self) -> list[int]:
+        """Return the nodes that ``pool status`` names for a wrong result, and end the faults that cause those.
+
+        A node's self-test can outlast its round, so this waits up to ``NAMING_TIMEOUT_S`` for the faults' targets.
+        """
+        self.flush_history()
+        faults = [item for item in self.observations.faults if item.action in WRONG_RESULT_ACTIONS]
+        targets = {index for item in faults if item.phase == "injected" for index in item.nodes}
+        deadline = time.monotonic() + NAMING_TIMEOUT_S
+        while True:
+            status = await self.client.request("GET", STATUS_PATH, PoolStatus)
+            named = sorted(result.node_index for result in status.wrong_results)
+            if targets <= set(named) or time.monotonic() > deadline:
+                break
+            await asyncio.sleep(NAMING_POLL_S)
+        if self._injector is not None:
+            self._injector.end_wrong_results()
+        return named
 
     async def wait_for_recovery(self) -> None:
         if self._injector is not None:

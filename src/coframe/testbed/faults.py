@@ -15,6 +15,7 @@ from coframe.admin.local_cluster import list_group_processes
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError
 from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.crash_points import InjectedFault
 from coframe.testbed.barrier import BarrierServer
 from coframe.testbed.disk_faults import (
     copy_data_directory,
@@ -28,7 +29,7 @@ from coframe.testbed.local_pool import LocalPool
 from coframe.testbed.population import create_generator
 from coframe.testbed.slow_disk import set_disk_rate
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage
-from coframe.testbed.workload import DATA_LOSS_ACTIONS, Action, Fault, Trigger, Workload
+from coframe.testbed.workload import DATA_LOSS_ACTIONS, WRONG_RESULT_ACTIONS, Action, Fault, Trigger, Workload
 
 CRASH_POINT_POLL_S = 0.005
 CRASH_POINT_GRACE_S = 0.5  # A node can reach the last point of a round after the sites have the result.
@@ -61,6 +62,7 @@ class FaultInjector:
         self._corrupt_inodes: dict[Path, int] = {}
         self._opened_round_count = 0
         self._repair_errors: list[str] = []
+        self._last_round_ended = asyncio.Event()
 
     async def schedule_round(self, number: int) -> None:
         """Call just before round ``number`` opens."""
@@ -81,6 +83,10 @@ class FaultInjector:
         await self._pool.cluster.wait_until_ready(timeout_s=RECOVERY_TIMEOUT_S)
         if self._repair_errors:
             raise CoframeError("; ".join(self._repair_errors))
+
+    def end_wrong_results(self) -> None:
+        """After the last round a node computes nothing, so the rest of such a fault's duration has no effect."""
+        self._last_round_ended.set()
 
     def cancel_faults(self) -> None:
         for task in self._tasks:
@@ -196,6 +202,14 @@ class FaultInjector:
                     return
                 await asyncio.sleep(FLAP_PERIOD_S - pause_s)
                 remaining_s -= FLAP_PERIOD_S
+        if fault.action in WRONG_RESULT_ACTIONS:
+            (path := self._pool.get_crash_point_directory(node_index) / InjectedFault(fault.action)).touch()
+            if stopped_process is not None:
+                await _resume_process(stopped_process)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._last_round_ended.wait(), fault.duration_s)
+            path.unlink()
+            return
         with contextlib.ExitStack() as stack:
             if fault.action is Action.PARTITION:
                 side = [node_index] if fault.region is None else self._workload.pool.list_region_nodes(fault.region)

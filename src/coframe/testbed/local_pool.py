@@ -28,7 +28,7 @@ from coframe.testbed.network.controller import EmulatedNetwork
 from coframe.testbed.network.links import Endpoint
 from coframe.testbed.progress import ProgressCallback, StageProgress
 from coframe.testbed.resource_monitor import ResourceMonitor, measure_directory_size
-from coframe.testbed.workload import Action, Trigger, Workload
+from coframe.testbed.workload import WRONG_RESULT_ACTIONS, Action, Trigger, Workload
 
 MAX_WORKER_EXIT_COUNT = 3
 LOG_POLL_INTERVAL_S = 1.0
@@ -76,7 +76,9 @@ class LocalPool:
         self.ended_reports: list[RoundReport] = []
         self.monitor = ResourceMonitor(self.list_group_ids)
         self._has_slow_disks = workload.has_action(Action.SLOW_DISK)
-        self._has_crash_points = any(fault.trigger is Trigger.CRASH_POINT for fault in workload.fault)
+        self._has_crash_points = any(
+            fault.trigger is Trigger.CRASH_POINT or fault.action in WRONG_RESULT_ACTIONS for fault in workload.fault
+        )
 
     def list_group_ids(self) -> list[int | None]:
         return [self.cluster.get_process_id(index) for index in range(len(self.nodes))]

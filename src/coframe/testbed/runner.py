@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import structlog
+from msgspec import UNSET
 
 from coframe.admin.administrator_log import create_witness
 from coframe.admin.founding import ensure_pool_founded
@@ -41,7 +42,7 @@ from coframe.testbed.summary import (
     write_summary,
 )
 from coframe.testbed.worker_pool import WorkerPool, start_workers
-from coframe.testbed.workload import Workload
+from coframe.testbed.workload import WRONG_RESULT_ACTIONS, Workload
 
 POOL_DIRECTORY_NAME = "pool"
 START_TIMEOUT_S = 180.0
@@ -140,6 +141,8 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
     violations = []
     if pool is not None:
         pool.network.remove_links()  # No figure depends on them any more, and they would slow the export.
+    has_wrong_results = any(map(simulation.workload.has_action, WRONG_RESULT_ACTIONS))
+    wrong_nodes = await simulation.list_wrong_nodes() if has_wrong_results else UNSET
     try:
         await simulation.wait_for_recovery()
     except CoframeError as error:
@@ -183,6 +186,7 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
         stored_bytes_per_delta=stored_bytes,
         coordinator_peak_rss_bytes=peak_rss_bytes,
         node_peak_rss_bytes=node_peak_rss_bytes,
+        wrong_nodes=wrong_nodes,
     )
     write_summary(options.output_directory, summary)
     return summary

@@ -76,6 +76,7 @@ class Summary(msgspec.Struct, kw_only=True):
     stored_bytes_per_delta: int | None
     coordinator_peak_rss_bytes: int | None
     node_peak_rss_bytes: list[int] | None
+    wrong_nodes: list[int] | UnsetType = UNSET  # Absent without a fault that causes wrong results.
 
 
 def write_summary(directory: Path, summary: Summary) -> None:

@@ -97,9 +97,12 @@ class Action(StrEnum):
     FLAP = "flap"
     SLOW_DISK = "slow_disk"
     SLOW_LINK = "slow_link"
+    WRONG_VERDICTS = "wrong_verdicts"
+    WRONG_SUM = "wrong_sum"
 
 
 DATA_LOSS_ACTIONS = frozenset((Action.WIPE_DISK, Action.RESTORE_OLD_DISK, Action.CORRUPT_BLOB))
+WRONG_RESULT_ACTIONS = frozenset((Action.WRONG_VERDICTS, Action.WRONG_SUM))
 RATE_LIMIT_ACTIONS = frozenset((Action.SLOW_DISK, Action.SLOW_LINK))
 
 

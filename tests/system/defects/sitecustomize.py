@@ -76,6 +76,20 @@ def raise_in_one_evaluation() -> None:
     wrap_attribute(RoundContext, "evaluate_submission", evaluate_or_raise)
 
 
+def skip_cross_check() -> None:
+    """Node 0 records its verdicts at once, and the other nodes trust them."""
+    from msgspec import UNSET
+
+    from coframe.node.rounds.cross_check import CrossCheck
+
+    def record_at_once(_original: Any, check: Any, result: Any) -> None:
+        if check._node_index == 0 and not result.is_recording:
+            check._start_recording(result, UNSET)
+
+    wrap_attribute(CrossCheck, "_advance_result", record_at_once)
+    wrap_attribute(CrossCheck, "_is_attested", lambda *_: True)
+
+
 def count_deltas_twice_for_quorum() -> None:
     from coframe.node.rounds import publisher
 

@@ -94,6 +94,9 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)
     yield _build_gauges("sites_by_release", "Sites that have joined.", "release", status.release_counts)
     yield _build_gauge("format_version", "The format version of the next round.", status.format_version or 0)
+    wrong_rounds = {str(result.node_index): result.round_number for result in status.wrong_results}
+    description = "The last round in which other regions outvoted that node's result, if it is recent."
+    yield _build_gauges("wrong_result_round", description, "node", wrong_rounds)
     yield from _list_site_error_metrics(status.site_errors)
     if status.round is not None:
         yield from _list_live_round_metrics(status.round)

@@ -26,6 +26,7 @@ from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
+from coframe.node.state.wrong_results import list_wrong_results
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -52,6 +53,7 @@ from coframe.protocol.status import (
     PoolStatus,
     RoundSummary,
 )
+from coframe.protocol.wrong_results import WrongResult
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
 from coframe.replay.explanation import format_names, summarize_round
 from coframe.storage.blobs.fetching import CorruptBlobError
@@ -185,6 +187,11 @@ async def read_status(
     site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     notices = _list_notices(settings, config.rounds.quorum if config else 0, site_counts["active"], nodes)
+    stored_results = await list_wrong_results(context.runtime.metadata)
+    wrong_results = [result for result in stored_results if result.is_recent(state.round_number)]
+    notices += map(_describe_wrong_result, wrong_results)
+    wrong_nodes = {result.node_index for result in wrong_results}
+    nodes = [replace(node, has_wrong_result=node.index in wrong_nodes) for node in nodes]
     if config is None:
         notices.append("The pool's configuration is lost, and the rounds cannot continue without it: restore a backup.")
     elif not (round_format := get_round_format(config.version)).is_trainable:
@@ -262,6 +269,14 @@ async def read_status(
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors),
         recovery=recovery,
+        wrong_results=wrong_results,
+    )
+
+
+def _describe_wrong_result(result: WrongResult) -> str:
+    return (
+        f"Node {result.node_index} computed a wrong {result.kind} in round {result.round_number}: {result.message}. "
+        "Other regions outvoted it, and now do its work. Test its memory and processors, or replace it."
     )
 
 
