@@ -67,11 +67,16 @@ class SimulatedBlobStore:
                     stored.add(index)
 
     async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
+        if kind is BlobKind.RECORD and self._host.record_delay_s:
+            await asyncio.sleep(self._host.record_delay_s)
         await self._use_disk(self._host.write_delay_s)
         self._disks.store_blob(self._host, blob := describe_blob(kind, round_number, data), data)
         return blob
 
-    async def get(self, blob: BlobRef) -> memoryview:
+    async def read_blob(self, blob: BlobRef) -> memoryview:
+        return await self.get(blob, keeps_copy=False)
+
+    async def get(self, blob: BlobRef, keeps_copy: bool = True) -> memoryview:
         await self._use_disk(self._host.read_delay_s if blob.kind is BlobKind.SUBMISSION else 0.0)
         if blob in self._host.disk:
             return memoryview(self._host.disk[blob])
@@ -79,7 +84,7 @@ class SimulatedBlobStore:
         await asyncio.sleep(world.draw_delay(2 * world.latency_s))
         for index in world.list_connected_nodes(self._host.index):
             if (data := world.nodes[index].disk.get(blob)) is not None:
-                if blob.kind is not BlobKind.SUBMISSION:
+                if keeps_copy and blob.kind is not BlobKind.SUBMISSION:
                     self._disks.store_blob(self._host, blob, data)
                 return memoryview(data)
         if len(world.list_connected_nodes(self._host.index)) == len(world.nodes):

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 from aiohttp import web
 
 from coframe.node.control import PATH_PREFIX, ControlClient, Handler, run_handler
-from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, UPDATE_STRIPE_PATH
+from coframe.node.rounds.reducer import UPDATE_STRIPE_PATH
+from coframe.node.rounds.result_builder import RESULT_PATH
 from tests.deterministic.exchanges import Exchange, Listener
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.world import World
@@ -17,8 +18,8 @@ class SimulatedControlClient(ControlClient):
     def __init__(self, world: World, listeners: Listeners) -> None:
         def post_request(url: str, data: bytes, server_hostname: str) -> Exchange:
             host, _, path = url.partition(PATH_PREFIX)
-            if path in (CONTRIBUTORS_PATH, ADJUST_PATH, REVISION_PATH):
-                world.record_event(f"{path[1:]}_requested", to=int(host))
+            if path == RESULT_PATH:
+                world.record_event("result_requested", to=int(host))
             return Exchange(world, int(host), listeners.get(int(host)), "POST", path, data)
 
         self._settings = SimpleNamespace(get_control_url=str, nodes=[SimpleNamespace(host="")] * len(world.nodes))

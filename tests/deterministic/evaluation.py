@@ -35,6 +35,10 @@ def decode_delta(payload: bytes) -> np.ndarray:
     return np.frombuffer(payload, np.uint8, offset=1).astype(np.int32)
 
 
+def apply_update(_codec: object, base_weights: np.ndarray, update: bytes, out: np.ndarray) -> np.ndarray:
+    return np.add(base_weights, np.frombuffer(update, np.int32), out=out)
+
+
 class SimulatedSum:
     parameter_count = WEIGHT_COUNT
 
@@ -44,6 +48,9 @@ class SimulatedSum:
 
     def clear(self) -> None:
         self.values.fill(0)
+
+    def inject_error(self) -> None:
+        self.values += 1
 
     def export_stripe(self, stripe: Stripe) -> bytes:
         return self.values[stripe.start : stripe.end].tobytes()
@@ -133,7 +140,7 @@ class SimulatedContext:
         exports: Sequence[bytes],
         _accepted: Sequence[Submission],
         _capped_payloads: Sequence[bytes],
-        _fills: None,
+        fills: SimulatedSum | None,
     ) -> tuple[bytes, int]:
         if exports is not self._last_exports:  # A node encodes each stripe twice.
             self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
@@ -141,7 +148,7 @@ class SimulatedContext:
         if self._world.nodes[PROCESS.get().host].fails_stripes:
             raise RuntimeError("can't start new thread")
         total = sum(np.frombuffer(export, np.int32) for export in exports)
-        return total.tobytes(), int(total.sum())
+        return (total + (fills.values[stripe.start : stripe.end] if fills else 0)).tobytes(), int(total.sum())
 
     def confirm_references(self) -> None:
         """The simulated gates have no references."""
@@ -155,8 +162,7 @@ class SimulatedContext:
             message = f"the sums of round {self.record.round_number} have checksum {sum(checksums)}, not {expected}"
             asyncio.get_running_loop().report_violation("partial sum", message)
             raise IntegrityError(message)
-        out[:] = self.base_weights + np.frombuffer(update, np.int32)
-        return SimpleNamespace(weights=out)
+        return SimpleNamespace(weights=apply_update(None, self.base_weights, update, out))
 
     def validate_revision(self, applied: SimpleNamespace, _: Sequence[Submission]) -> FinishedRevision:
         return FinishedRevision(applied.weights, None, None, True)

@@ -170,6 +170,9 @@ class FaultInjector:
     def fail_stripes(self, host: Host):
         return _set_attribute(host, "fails_stripes", True)
 
+    def wrong_sum(self, host: Host):
+        return _set_attribute(host, "wrong_sum", True)
+
     def damage_update_stripes(self, host: Host):
         return _set_attribute(host, "damages_update_stripes", True)
 

@@ -13,6 +13,7 @@ from types import ModuleType, SimpleNamespace
 from structlog._config import BoundLoggerLazyProxy
 
 from coframe.aggregation.rules import CombiningRules
+from coframe.aggregation.update import UpdateCodec
 from coframe.client import attempt
 from coframe.client.http_session import create_session, measure_receive_idle_time
 from coframe.concurrency.core_groups import restrict_thread, split_cores
@@ -24,8 +25,9 @@ from coframe.node.http_buffers import send_buffer
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.storage.congestion import reset_connection
+from coframe.storage.crash_points import is_fault_injected
 from tests.deterministic import control
-from tests.deterministic.evaluation import ANSWER_SIZE, PAYLOAD_SIZE, SimulatedLoader
+from tests.deterministic.evaluation import ANSWER_SIZE, PAYLOAD_SIZE, SimulatedLoader, apply_update
 from tests.deterministic.loop import PROCESS, VirtualLoop
 from tests.deterministic.world import World
 
@@ -98,6 +100,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
         ),
         ContextLoader: partial(SimulatedLoader, world),
         needs_conversion: lambda *_: False,
+        is_fault_injected: lambda fault: getattr(world.hosts[PROCESS.get().host], fault),
         reset_connection: lambda _: None,
         create_pause_middleware: lambda: lambda request, handler: handler(request),  # No connection is reused.
     }
@@ -108,6 +111,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
             (RoundFormat, "get_payload_size", lambda *_: PAYLOAD_SIZE),
             (RoundFormat, "get_answer_size_limits", lambda *_: (ANSWER_SIZE,) * EXCHANGE_COUNT),
             (CombiningRules, "check_payload_size", lambda *_: None),
+            (UpdateCodec, "apply_update", apply_update),
         ]
     ):
         yield

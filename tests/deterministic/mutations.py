@@ -13,10 +13,9 @@ from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.cross_check import CrossCheck
-from coframe.node.rounds.director import ReductionDirector
+from coframe.node.rounds.director import ResultDirector
 from coframe.node.rounds.evaluator import Evaluator
-from coframe.node.rounds.publisher import Publisher
-from coframe.node.rounds.reducer import Reducer
+from coframe.node.rounds.result_builder import ResultBuilder
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
 from coframe.node.transfers import UploadQueues
@@ -103,7 +102,7 @@ REVERTED_FIXES = {
 PLANTED_DEFECTS = {
     "save_after_close": Mutation("promise 1", 43, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
     "revision_on_one_node": Mutation(
-        "promise 1", 1_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 1_000_000_012, [Edit(ResultDirector, "_is_complete", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
         "promise 2", 8_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
@@ -111,12 +110,12 @@ PLANTED_DEFECTS = {
     "incomplete_header": Mutation(
         "promise 3",
         0,
-        [Edit(Reducer, "_combine_round", {"(active.record, accepted,": "(active.record, accepted[1:],"})],
+        [Edit(ResultBuilder, "_combine_round", {"(active.record, accepted,": "(active.record, accepted[1:],"})],
     ),
     "unverified_answers": Mutation(
         "promise 4", 16, [Edit(SimulatedContext, "evaluate_submission", {"enumerate(answers)": "()"})]
     ),
-    "lower_quorum": Mutation("promise 5", 704, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
+    "lower_quorum": Mutation("promise 5", 704, [Edit(ResultBuilder, "_compute_ending", {"active.record.quorum": "1"})]),
     "disjoint_quorums": Mutation(
         "fork",
         FIRST_RECOVERY_SEED + 3,

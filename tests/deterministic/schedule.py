@@ -43,7 +43,7 @@ def run_schedule(seed: int) -> Run:
         scenario = draw_recovery_scenario(seed)
         return run_scenario(World(seed, scenario.node_count), scenario, lambda *items: RecoverySchedule(*items).run())
     scenario = draw_scenario(seed)
-    return run_scenario(World(seed, scenario.node_count), scenario, _run_rounds)
+    return run_scenario(World(seed, scenario.node_count), scenario, run_rounds)
 
 
 def run_scenario(world: World, scenario: Scenario, main: Callable[[SimulatedPool, Scenario], Coroutine]) -> Run:
@@ -73,7 +73,7 @@ async def start_pool(pool: SimulatedPool, scenario: Scenario, last_round: int) -
     return checker, sites
 
 
-async def _run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
+async def run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
     checker, sites = await start_pool(pool, scenario, FAULTY_ROUND_COUNT)
     administrator, client = Process("admin", SITE_HOST), create_client(pool, "admin")
     injector = FaultInjector(pool, scenario.faults, lambda: administrator.start_task(abort_newest_round(client)))

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from dataclasses import replace as replace_fields
 from typing import NamedTuple
 
 import pytest
@@ -14,7 +15,7 @@ from coframe.node.api.admission import MAX_DISTINCT_ANSWER_COUNT, _SiteState
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds import director, reducer
 from coframe.node.rounds.clock import RoundClock
-from coframe.node.rounds.publisher import Publisher
+from coframe.node.rounds.director import ResultDirector
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.state.ledger import Ledger
 from coframe.node.workers.core_worker import CoreWorker
@@ -50,6 +51,7 @@ class Case(NamedTuple):
     site_count: int = 3
     payload_upload_s: float = 0.0
     max_duration_s: float = ROUND_TIMEOUT_S
+    has_one_region: bool = False  # Then all nodes exchange stripes.
 
 
 def create_fault(name: str, trigger: str, duration_s: float, delay_s: float = 0.0, has_majority: bool = False) -> Fault:
@@ -79,23 +81,31 @@ CASES = {
     ),
     "node_that_fails_its_stripe": Case(
         create_fault("fail_stripes", "slot_pinned", math.inf),
-        Edit(Reducer, "_resign_after_failure", {"self._peers.record_lag(self._node_index)": "pass"}),
+        Edit(Reducer, "handle_local_failure", {"self._peers.record_lag(self._node_index)": "pass"}),
+        max_duration_s=10,
+        has_one_region=True,
+    ),
+    "region_that_fails_its_stripe": Case(
+        Fault("fail_stripes", "state_open", 0, 0.0, math.inf, 1, False),
+        Edit(ResultDirector, "_ask_regions", {"self._checkers.ranked_regions": "self._checkers.regions"}),
         max_duration_s=10,
     ),
-    "publisher_with_a_slow_report": Case(
-        create_fault("delay_records", "state_open", math.inf),
-        Edit(Publisher, "end_round", {"call_later(timeout_s,": "call_later(3600,"}),
+    "node_with_a_slow_report": Case(
+        Fault("delay_records", "state_open", 0, 0.0, math.inf, 0, False),
+        Edit(ResultDirector, "_is_overdue", {"+ timeout_s": "+ 3600"}),
         max_duration_s=15,
     ),
     "damaged_update_stripe": Case(
         create_fault("damage_update_stripes", "slot_pinned", math.inf),
         Edit(reducer, "join_update_stripes", {"digest != stripe.digest": "False"}),
         max_duration_s=10,
+        has_one_region=True,
     ),
     "damaged_update_stripe_in_every_attempt": Case(
         create_fault("damage_update_stripes", "slot_pinned", math.inf),
         Edit(director, "select_attempt_nodes", {", *subsets]": "]"}),
         max_duration_s=10,
+        has_one_region=True,
     ),
 }
 
@@ -124,6 +134,7 @@ def find_case_failure(case: Case, seed: int) -> str | None:
     world.payload_upload_s = case.payload_upload_s
     behaviors = (Behavior.HONEST,) * case.site_count
     scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, behaviors, (case.fault,), 0.1)
+    scenario = replace_fields(scenario, regions=("a",) * len(world.nodes) * case.has_one_region)
     report, _, violation = run_round(world, scenario, case.max_duration_s)
     assert any(event.name == "fault_started" for event in world.trace)
     if violation is not None or report is None:
@@ -142,6 +153,8 @@ def test_schedules_find_the_reverted_fix(name):
     edits = [CASES[name].reverted_fix]
     if name == "node_that_fails_its_stripe":  # Either fix ends the round.
         edits.append(CASES["damaged_update_stripe_in_every_attempt"].reverted_fix)
+    if name == "region_that_fails_its_stripe":
+        edits.append(CASES["node_that_fails_its_stripe"].reverted_fix)
     with replace_attributes(compile_edits(edits)):
         assert any(find_case_failure(CASES[name], seed) for seed in SEEDS)
 

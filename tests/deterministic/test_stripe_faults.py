@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
 from coframe.formats import get_round_format
-from coframe.node.rounds import publisher
+from coframe.node.rounds import result_builder
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import SUM_STRIPE_PATH
 from coframe.protocol.encoding import FORMAT_VERSION
@@ -25,16 +25,20 @@ from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, SEEDS,
 from tests.deterministic.world import World
 
 SLOW_STRIPE_S = 80.0
-SUM_TRANSFER_COUNT = 3 * 2 * 2  # In one attempt, each of 3 nodes gets 2 stripes from each of 2 peers.
+SUM_TRANSFER_COUNT = 3 * 2  # In one attempt, each of a region's 3 nodes gets a stripe from each of 2 peers.
 
 
-def run_honest_round(world: World):
-    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 3, ())
+def run_honest_round(world: World, regions: str = ""):
+    """``regions`` has a letter for each node. By default each node is its own region."""
+    scenario = Scenario(
+        "", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 3, (), regions=(*regions,)
+    )
     return run_round(world, scenario, ROUND_TIMEOUT_S)
 
 
+@pytest.mark.parametrize("regions", ["abc", "aaa"])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed):
+def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed, regions):
     combine_stripe, remaining_flips = SimulatedContext.combine_stripe, [1]
 
     def combine_with_bit_flip(*arguments):
@@ -42,13 +46,13 @@ def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed):
         return bytes([data[0] ^ remaining_flips.pop()]) + data[1:] if remaining_flips else data, checksum
 
     with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_bit_flip)]):
-        report, _, violation = run_honest_round(World(seed, node_count=3))
+        report, _, violation = run_honest_round(World(seed, node_count=3), regions)
     assert (violation, remaining_flips) == (None, [])
     assert report.revision is not None
 
 
-@pytest.mark.parametrize(("node_count", "faulty_index"), [(3, 0), (3, 1), (3, 2), (5, 0), (5, 4)])
-def test_error_that_one_node_repeats_in_both_encodings_is_not_published(node_count, faulty_index):
+@pytest.mark.parametrize(("regions", "faulty_index"), [("abc", 0), ("abc", 1), ("abc", 2), ("aabbc", 0), ("aabbc", 3)])
+def test_error_that_one_node_repeats_in_every_encoding_is_not_published(regions, faulty_index):
     combine_stripe = SimulatedContext.combine_stripe
 
     def combine_with_bit_flip(*arguments):
@@ -56,7 +60,7 @@ def test_error_that_one_node_repeats_in_both_encodings_is_not_published(node_cou
         return bytes([data[0] ^ (PROCESS.get().host == faulty_index)]) + data[1:], checksum
 
     with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_bit_flip)]):
-        report, _, violation = run_honest_round(World(0, node_count=node_count))
+        report, _, violation = run_honest_round(World(0, len(regions)), regions)
     assert violation is None
     assert report.revision is not None
 
@@ -104,8 +108,9 @@ def test_bit_flip_during_an_audit_refuses_no_honest_delta():
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 
 
-def test_bit_flip_during_the_review_is_not_published(monkeypatch):
-    expected, _, _ = run_honest_round(World(0, node_count=3))
+@pytest.mark.parametrize("regions", ["abc", "aaa", "a"])
+def test_bit_flip_during_the_review_is_not_published(monkeypatch, regions):
+    expected, _, _ = run_honest_round(World(0, len(regions)), regions)
     round_format, remaining_flips = get_round_format(FORMAT_VERSION), [1]
 
     def review_with_bit_flip(*arguments):
@@ -114,8 +119,10 @@ def test_bit_flip_during_the_review_is_not_published(monkeypatch):
         return replace(review, history=replace(review.history, median_norm=median_norm))
 
     rules = dataclasses.replace(round_format.combining, review_deltas=review_with_bit_flip)
-    monkeypatch.setattr(publisher, "get_round_format", lambda _: dataclasses.replace(round_format, combining=rules))
-    report, _, violation = run_honest_round(World(0, node_count=3))
+    monkeypatch.setattr(
+        result_builder, "get_round_format", lambda _: dataclasses.replace(round_format, combining=rules)
+    )
+    report, _, violation = run_honest_round(World(0, len(regions)), regions)
     assert (violation, remaining_flips) == (None, [])
     assert report.review == expected.review
 
@@ -129,7 +136,7 @@ def test_core_worker_exits_if_its_base_weights_change_in_memory():
         return combine_stripe(context, *arguments)
 
     with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_damaged_weights)]):
-        report, _, violation = run_honest_round(World(0, node_count=3))
+        report, _, violation = run_honest_round(World(0, node_count=3), "aaa")
     assert report is None
     assert "node1/core exited" in str(violation)
     assert "an input of the update has changed in memory" in str(violation)
@@ -149,10 +156,10 @@ def run_round_with_slow_stripes(world: World, read_chunks):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(SimulatedControlClient, "open_reply", open_slow_reply)
-        report, _, violation = run_honest_round(world)
+        report, _, violation = run_honest_round(world, "a" * len(world.nodes))
     assert violation is None
     assert report.revision is not None
-    return {event.process for event in world.trace if event.name == "revision_requested"}
+    return {event.process for event in world.trace if event.name == "result_requested"}
 
 
 async def read_slowly(data, duration_s=SLOW_STRIPE_S):
@@ -163,7 +170,14 @@ async def read_slowly(data, duration_s=SLOW_STRIPE_S):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_slow_reduction_that_advances_gets_no_second_attempt(seed):
-    assert len(run_round_with_slow_stripes(World(seed, node_count=3), read_slowly)) == 1
+    transfers = []
+
+    def read_and_count(data):
+        transfers.append(data)
+        return read_slowly(data)
+
+    run_round_with_slow_stripes(World(seed, node_count=3), read_and_count)
+    assert len(transfers) == SUM_TRANSFER_COUNT
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -186,7 +200,7 @@ def test_second_director_joins_an_attempt_whose_stripes_are_arriving(seed, monke
     assert transfer_count == SUM_TRANSFER_COUNT
 
 
-def test_reduction_whose_stripes_stop_arriving_is_taken_over():
+def test_reduction_whose_stripes_stop_arriving_is_repeated():
     hung_transfer_count = 0
 
     async def read_or_hang(data):
@@ -198,7 +212,8 @@ def test_reduction_whose_stripes_stop_arriving_is_taken_over():
             await asyncio.Event().wait()
         yield data, True
 
-    assert len(run_round_with_slow_stripes(World(0, node_count=3), read_or_hang)) > 1
+    run_round_with_slow_stripes(World(0, node_count=3), read_or_hang)
+    assert hung_transfer_count == SUM_TRANSFER_COUNT
 
 
 @pytest.mark.parametrize(("node_count", "full_nodes", "slow_nodes"), [(3, {0}, {1}), (3, {0}, {0}), (5, {1, 2}, {4})])
@@ -220,9 +235,10 @@ def test_slow_node_stores_the_revision_that_a_full_node_cannot(monkeypatch, node
     assert run_round_with_slow_stripes(World(0, node_count=node_count), lambda data: read_slowly(data, duration_s=35))
 
 
+@pytest.mark.parametrize("has_one_region", [False, True])
 @pytest.mark.parametrize(("node_count", "full_nodes", "hung_nodes"), [(3, {0}, {1}), (3, {2}, {0}), (5, {1, 2}, {4})])
 def test_round_is_published_beside_a_hung_volume_once_a_full_node_has_space(
-    monkeypatch, node_count, full_nodes, hung_nodes
+    monkeypatch, node_count, full_nodes, hung_nodes, has_one_region
 ):
     initialize_store, put_local = SimulatedBlobStore.__init__, SimulatedBlobStore.put_local
     first_write_time = math.inf
@@ -243,7 +259,7 @@ def test_round_is_published_beside_a_hung_volume_once_a_full_node_has_space(
 
     monkeypatch.setattr(SimulatedBlobStore, "__init__", initialize_with_votes)
     monkeypatch.setattr(SimulatedBlobStore, "put_local", put_with_faults)
-    report, _, violation = run_honest_round(World(0, node_count=node_count))
+    report, _, violation = run_honest_round(World(0, node_count), "a" * node_count * has_one_region)
     assert violation is None
     assert report is not None
     assert report.revision is not None

@@ -51,6 +51,8 @@ class Host:
     is_full: bool = False
     fails_stripes: bool = False
     damages_update_stripes: bool = False
+    wrong_sum: bool = False  # One attribute for each ``InjectedFault``.
+    wrong_verdicts: bool = False
     disk: dict[BlobRef, bytes] = field(default_factory=dict)
     uploads: dict[str, bytearray] = field(default_factory=dict)
 

@@ -8,7 +8,6 @@ import pytest
 
 from coframe.node.balancing import compute_excess_counts
 from coframe.node.rounds import peers
-from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.transfers import UploadQueues, WorkerReport
 from coframe.protocol.rounds import Verdict
@@ -78,16 +77,6 @@ def test_node_is_avoided_for_lack_of_an_api_worker_only_once_it_has_had_one():
         group._replies[2] = None if has_api_worker is None else reply
         results.append(group.get_impaired_nodes(includes_stalled=False))
     assert results == [set(), set(), {2}, set(), set()]
-
-
-def test_plan_keeps_existing_sums_and_spreads_lost_deltas():
-    plan = assign_participants(list("abcdef"), {0: ["a", "b", "refused"], 2: ["b", "c", "d"]})
-    assert plan == [["a", "e"], ["b", "c", "d", "f"]]
-
-
-def test_returning_node_keeps_its_deltas_so_that_the_others_share_the_subtractions():
-    plan = assign_participants(list("abcd"), {0: ["a", "b"], 1: ["a", "c"], 2: ["b", "d"]})
-    assert plan == [["a", "b"], ["c"], ["d"]]
 
 
 @pytest.mark.parametrize(("delays_s", "expected"), [((0, 0, 3600), (2,)), ((0.2, 0.2, 0.2), ())])

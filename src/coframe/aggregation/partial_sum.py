@@ -74,6 +74,10 @@ class PartialSum:
     def clear(self) -> None:
         self._sums.fill(0)
 
+    def inject_error(self) -> None:
+        """For the fault ``wrong_sum``. The error is too small for the result's check to notice."""
+        self._sums[::BLOCK_LENGTH] += 1 << 8
+
     def add_segment(self, contribution: Contribution, segment: Segment) -> int:
         _, offset, delta = segment
         with self._segment_locks[offset // SEGMENT_LENGTH]:

@@ -29,7 +29,7 @@ class Notifier:
                     await self._event.wait()
         return bool(predicate())
 
-    async def wait_for_change(self, timeout_s: float) -> None:
+    async def wait_for_change(self, timeout_s: float | None) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._event.wait()

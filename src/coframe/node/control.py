@@ -1,4 +1,4 @@
-"""Requests between nodes on the control port: heartbeats, transfer reports and the striped reduction."""
+"""Requests between nodes on the control port: heartbeats, transfer reports and the close of a round."""
 
 import asyncio
 import hmac

@@ -97,15 +97,19 @@ class RecordRules:
         )
 
     def complete_report(
-        self, report: RoundReport, penalties: dict[str, int], shares: SiteShares | UnsetType = UNSET
+        self,
+        report: RoundReport,
+        penalties: dict[str, int],
+        shares: SiteShares | UnsetType = UNSET,
+        salt: str | None = None,
     ) -> RoundReport:
-        """Return the report to store. ``penalties`` and ``shares`` are those that applied in its round."""
+        """Return the report to store. ``penalties`` and ``shares`` applied in its round. The default salt is random."""
         if not self.has_review:
             return replace(report, refused_attempts=UNSET, review=UNSET)
         if not self.hides_sites:
             return report
         report = replace(report, penalties=penalties, shares=shares)
-        return _add_salt(report, secrets.token_hex(32), len(report.submissions), REPORT_PADDING_BYTES)
+        return _add_salt(report, salt or secrets.token_hex(32), len(report.submissions), REPORT_PADDING_BYTES)
 
     def hash_accepted_commitments(self, commitments: Iterable[Commitment]) -> str:
         return self.combine_commitment_hashes(sorted(map(hash_message, commitments)))

@@ -91,9 +91,11 @@ def skip_cross_check() -> None:
 
 
 def count_deltas_twice_for_quorum() -> None:
-    from coframe.node.rounds import publisher
+    from coframe.node.rounds import result_builder
 
-    wrap_attribute(publisher, "select_accepted", lambda original, submissions: original(submissions) * 2)
+    wrap_attribute(
+        result_builder, "find_quorum_shortfall", lambda original, items, quorum: original([*items] * 2, quorum)
+    )
 
 
 def draw_new_challenges() -> None:

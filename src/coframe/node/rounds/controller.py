@@ -6,7 +6,6 @@ waits in proportion to its rank among the available nodes, which only avoids dup
 
 import asyncio
 import time
-from collections.abc import Callable
 
 import structlog
 from msgspec import UNSET
@@ -40,7 +39,6 @@ class Controller:
         opener: Opener,
         publisher: Publisher,
         wakeups: Notifier,
-        get_slow_stripe_progress_time: Callable[[], float],
     ) -> None:
         self._ledger = ledger
         self._view = view
@@ -49,7 +47,6 @@ class Controller:
         self._opener = opener
         self._publisher = publisher
         self._wakeups = wakeups
-        self._get_slow_stripe_progress_time = get_slow_stripe_progress_time
         self._due_since: dict[str, float] = {}
 
     async def run(self) -> None:
@@ -98,18 +95,15 @@ class Controller:
         )
         if is_contended:
             self._due_since.setdefault("contention", time.monotonic())
-            # A second attempt would share the links with one that is slow but advances, and delay both.
-            if "publish" in self._due_since:
-                self._due_since["publish"] = max(self._due_since["publish"], self._get_slow_stripe_progress_time())
         elif "contention" in self._due_since and "takeover" not in self._due_since:
             # The ranks count again from here, or all nodes would take over at once.
             self._due_since["publish"] = self._due_since["takeover"] = time.monotonic()
         if self._should_attempt("publish", not table.pending, SLOW_NODE_EXPIRY_S if is_contended else 0):
             self._peers.is_publishing = True
             try:
-                await self._adopt_state(await self._publisher.end_round(state, active, self._release_publication))
+                await self._adopt_state(await self._publisher.end_round(state, active))
             finally:
-                self._release_publication()
+                self._peers.is_publishing = False
 
     async def _record_timeout(self, active: ActiveRound, slot: Slot, refusal: Refusal) -> None:
         verdict = Verdict(refusal)
@@ -117,10 +111,6 @@ class Controller:
             message = "an administrator revoked or replaced the site's key before it had answered every challenge"
             verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))
         await active.table.record_verdict(slot, verdict)
-
-    def _release_publication(self) -> None:
-        """The other nodes no longer wait for this one's attempt."""
-        self._peers.is_publishing = False
 
     async def _adopt_state(self, written: RoundState | None) -> None:
         if written is not None:

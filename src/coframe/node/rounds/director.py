@@ -1,159 +1,231 @@
-"""Directs the striped reduction: assigns the accepted deltas to the nodes, and collects their results."""
+"""Asks the checking regions for a sealed round's result, until enough of them agree and a majority has stored it.
+
+The director computes nothing, and no safety rests on it: it can only choose among results that two regions signed.
+"""
 
 import asyncio
-import secrets
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from itertools import combinations as list_subsets
-from typing import TypeVar
+import math
+import time
+from collections.abc import Awaitable, Sequence
+from itertools import combinations, count
+from typing import NoReturn, TypeVar
 
 import structlog
 from msgspec.structs import replace
 
-from coframe.concurrency.tasks import run_until_first, start_task
+from coframe.concurrency.tasks import Notifier, run_until_first, start_task
+from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.node.control import ControlClient
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds.active_round import ActiveRound
-from coframe.node.rounds.ending import Combination
-from coframe.node.rounds.peers import Peers
-from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, Plan, estimate_rebuild_time
-from coframe.protocol.errors import IntegrityError, UnavailableError
+from coframe.node.rounds.agreement import Tally, Vote
+from coframe.node.rounds.checking_regions import CheckerSelection
+from coframe.node.rounds.ending import SignedEnding, merge_endings
+from coframe.node.rounds.peers import LAG_FACTOR, Peers
+from coframe.node.rounds.reducer import Plan
+from coframe.node.rounds.result_builder import RESULT_PATH, ResultReply
+from coframe.node.rounds.result_copier import COPY_PATH, CopyReply, CopyRequest
+from coframe.protocol.encoding import Message
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.wrong_results import WrongResult
 
 # A failed attempt makes every node rebuild a wrong sum, and a node that is out of resources name itself.
 FULL_ATTEMPT_COUNT = 3
-REMEMBERED_ATTEMPT_COUNT = 64
+WAIT_FRACTION = 1 / 3  # Of the publication's budget. Another region then still has time for its result.
 
 T = TypeVar("T")
 logger = structlog.get_logger()
 
 
-def assign_participants(accepted: Sequence[str], contributors: Mapping[int, Sequence[str]]) -> list[list[str]]:
-    """Give each delta to a node whose partial sum already holds it, and spread the others evenly."""
-    copy_counts = Counter(participant for held in contributors.values() for participant in held)
-    # The node with the most duplicates keeps them, so that the other nodes share the subtractions.
-    by_duplicates = sorted(contributors.items(), key=lambda item: sum(copy_counts[name] > 1 for name in item[1]))
-    holders = {participant: index for index, held in by_duplicates for participant in held}
-    node_indices = sorted(contributors)
-    missing = [participant for participant in accepted if participant not in holders]
-    holders |= {participant: node_indices[index % len(node_indices)] for index, participant in enumerate(missing)}
-    return [[name for name in accepted if holders[name] == index] for index in node_indices]
-
-
-def select_attempt_nodes(node_indices: Sequence[int], majority: int, failure_count: int) -> list[int]:
-    """Return all nodes for ``FULL_ATTEMPT_COUNT`` attempts, then leave out each minority in turn, and repeat.
+def select_attempt_nodes(node_indices: Sequence[int], min_node_count: int, failure_count: int) -> tuple[int, ...]:
+    """Return all nodes for ``FULL_ATTEMPT_COUNT`` attempts, then each smaller subset in turn, and repeat.
 
     One node's error or wrong bytes fail the attempt on every node, and the errors need not tell which node it is.
     """
-    sizes = range(len(node_indices) - 1, majority - 1, -1)
-    subsets = [subset for size in sizes for subset in list_subsets(node_indices, size)]
-    attempts = [*[node_indices] * FULL_ATTEMPT_COUNT, *subsets]
-    return list(attempts[failure_count % len(attempts)])
+    sizes = range(len(node_indices) - 1, min_node_count - 1, -1)
+    subsets = [subset for size in sizes for subset in combinations(node_indices, size)]
+    attempts = [*[tuple(node_indices)] * FULL_ATTEMPT_COUNT, *subsets]
+    return attempts[failure_count % len(attempts)]
 
 
-class ReductionDirector:
-    def __init__(self, control: ControlClient, peers: Peers, get_advancing_plan: Callable[[], Plan | None]) -> None:
-        self._control = control
-        self._peers = peers
-        self._get_advancing_plan = get_advancing_plan
-        self._attempt_ids: deque[str] = deque(maxlen=REMEMBERED_ATTEMPT_COUNT)  # Those that this node has directed.
-        self._failures: tuple[tuple[int, list[int]], int] = (0, []), 0  # A round and its connected nodes; a count.
+class ResultDirector:
+    """Serves one call of ``collect_result``. ``plan`` has no nodes."""
 
-    async def restore_sums(self, active: ActiveRound, node_indices: list[int]) -> None:
-        """Add the deltas of a lost or slow node's sum again while the round is open, so that publishing need not."""
-        accepted = [participant for participant, slot in active.table.slots.items() if slot.is_accepted]
-        plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
-        # A node that has missed one reply probably still has its sum, and moving that would cost the most.
-        if needs_adjustment and plan.node_indices == node_indices:
-            await self._call_nodes(active, node_indices, ADJUST_PATH, bool, plan)
+    def __init__(
+        self,
+        control: ControlClient,
+        peers: Peers,
+        checkers: CheckerSelection,
+        keys: NodeKeys,
+        active: ActiveRound,
+        plan: Plan,
+    ) -> None:
+        self._control, self._peers, self._checkers, self._keys = control, peers, checkers, keys
+        self._active, self._plan = active, plan
+        self._threshold = checkers.region_count
+        self._max_wait_s = WAIT_FRACTION * active.timer.budget.publication_ms / 1000
+        self._tally = Tally(self._threshold)
+        self._started_at = time.monotonic()
+        self._first_vote_at = self._agreed_at = math.inf
+        self._regions: dict[str, asyncio.Task[NoReturn]] = {}
+        self._asked_at: dict[str, float] = {}
+        self._failing_regions: set[str] = set()
+        self._calls: dict[tuple[int, Plan], asyncio.Task[None]] = {}
+        self._copies: dict[tuple[int, str], asyncio.Task[None]] = {}  # By node and digest.
+        self._wrong_copiers: set[tuple[int, str]] = set()
+        self._changes = Notifier()
+        self.failures = Notifier()
 
-    async def combine_deltas(
-        self, active: ActiveRound, accepted: Sequence[str], omitted_sites: Sequence[str] = ()
-    ) -> Combination:
-        connected = self._peers.select_connected_nodes()
-        key = active.record.round_number, connected
-        failure_count = self._failures[1] if self._failures[0] == key else 0
-        node_indices = select_attempt_nodes(connected, self._peers.majority, failure_count)
+    async def collect_result(self) -> SignedEnding:
         try:
-            return await self._attempt_reduction(active, accepted, node_indices, tuple(omitted_sites))
-        except UnavailableError:
-            self._failures = key, failure_count + 1
-            raise
+            while True:
+                self._ask_regions()
+                self._ask_single_nodes()
+                self._request_copies()
+                if (digest := self._tally.agreed_digest) is not None and self._is_complete(digest):
+                    ending = merge_endings([vote.signed for vote in self._tally.votes[digest]])
+                    ending.verify(self._keys.trust_root, self._threshold)
+                    return ending
+                await self._changes.wait_for_change(TICK_S)
+        finally:
+            for task in (*self._regions.values(), *self._calls.values()):
+                task.cancel()
+            for copy in self._copies.values():  # They spare the next round a download of the weights.
+                asyncio.get_running_loop().call_later(SLOW_NODE_EXPIRY_S, copy.cancel)
 
-    async def _attempt_reduction(
-        self, active: ActiveRound, accepted: Sequence[str], node_indices: list[int], omitted_sites: tuple[str, ...]
-    ) -> Combination:
+    def list_wrong_nodes(self) -> set[int]:
+        return self._tally.list_wrong_nodes()
+
+    def report_wrong_node(self, node_index: int, subject: str) -> None:
+        votes = self._tally.votes[self._tally.agreed_digest or ""]
+        message = f"its {subject} differs from that of nodes {sorted({vote.node_index for vote in votes})}"
+        self._checkers.report_wrong_result(WrongResult(node_index, self._plan.round_number, "revision", message))
+
+    def _is_complete(self, digest: str) -> bool:
+        """The nodes of a wrong result can be tested only while the round lasts, so the commit waits briefly."""
+        suspects = self._tally.list_suspects()
+        is_testing = any(index in suspects and not task.done() for (index, _), task in self._calls.items())
+        is_waiting = is_testing and time.monotonic() < self._agreed_at + self._max_wait_s
+        return len(self._tally.holders[digest]) >= self._peers.majority and not is_waiting
+
+    def _is_overdue(self, region: str) -> bool:
+        timeout_s = min(self._max_wait_s, LAG_FACTOR * (self._first_vote_at - self._started_at)) + MIN_LAG_S
+        return time.monotonic() > self._asked_at.get(region, math.inf) + timeout_s
+
+    def _ask_regions(self) -> None:
+        """Ask one more region for each that is lost, fails, is overdue or differs."""
+        if self._tally.agreed_digest is not None:
+            return
+        voted = self._tally.list_regions()
+        missing_count = max(1, self._threshold - len(voted))
+        candidates = [
+            region
+            for region in self._checkers.ranked_regions
+            if region not in voted and region not in self._failing_regions and not self._is_overdue(region)
+        ]
+        for region in candidates[:missing_count]:
+            if region not in self._regions:
+                self._asked_at[region] = time.monotonic()
+                self._regions[region] = start_task(self._repeat_attempts(region))
+
+    async def _repeat_attempts(self, region: str) -> NoReturn:
+        min_node_count, failure_count, previous_nodes = self._peers.majority if self._threshold == 1 else 1, 0, None
+        attempt_numbers = count()
         while True:
-            plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
-            if needs_adjustment:
-                node_indices = sorted(await self._call_nodes(active, plan.node_indices, ADJUST_PATH, bool, plan))
-            if not needs_adjustment or node_indices == plan.node_indices:
-                return await self._collect_majority(
-                    self._join_advancing_attempt(replace(plan, omitted_sites=omitted_sites))
-                )
+            attempt_number = next(attempt_numbers)
+            while not (nodes := self._checkers.ranked_regions.get(region)):
+                await self._checkers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            failure_count, previous_nodes = failure_count + 1 if nodes == previous_nodes else 0, nodes
+            node_indices = select_attempt_nodes(nodes, min_node_count, failure_count)
+            calls = self._start_calls(replace(self._plan, node_indices=node_indices, attempt_number=attempt_number))
+            await asyncio.wait(calls, return_when=asyncio.FIRST_EXCEPTION)
+            await asyncio.wait(calls, timeout=MIN_LAG_S)
+            if self._tally.agreed_digest or (self._threshold > 1 and region in self._tally.list_regions()):
+                # Only a transient error, or a disk that has space again, can end this state.
+                await self._changes.wait_until(self._is_deadlocked)
+                await asyncio.sleep(min(FAILOVER_S * attempt_number, SLOW_NODE_EXPIRY_S) + HEARTBEAT_INTERVAL_S)
+                await self._changes.wait_until(self._is_deadlocked)
+            else:
+                if attempt_number:
+                    self._failing_regions.add(region)
+                self.failures.notify()
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
-    def _join_advancing_attempt(self, plan: Plan) -> Plan:
-        """Return another director's equal plan if its stripes are arriving: a second attempt would share the links.
+    def _is_deadlocked(self) -> bool:
+        if (digest := self._tally.agreed_digest) is not None:
+            return not self._tally.holders[digest]
+        return self._tally.is_disputed and all(task.done() for task in self._calls.values())
 
-        A node joins each attempt once, because a failed one may have left a wrong stripe in a cache.
-        """
-        other = self._get_advancing_plan()
-        if other and other.attempt_id not in self._attempt_ids and other == replace(plan, attempt_id=other.attempt_id):
-            plan = other
-        self._attempt_ids.append(plan.attempt_id)
-        return plan
+    def _ask_single_nodes(self) -> None:
+        """Each node of a disputed result computes it alone, which shows the wrong one, and may end the dispute."""
+        if self._tally.is_disputed and self._threshold > 1:
+            for node_index in sorted(self._tally.list_suspects()):
+                self._start_calls(replace(self._plan, node_indices=(node_index,)))
 
-    async def _create_plan(
-        self, active: ActiveRound, node_indices: list[int], accepted: Sequence[str]
-    ) -> tuple[Plan, bool]:
-        """Assign ``accepted`` to the nodes that say what their sums hold. Also return whether a sum must change."""
-        round_number = active.record.round_number
-        query = Plan("", round_number, [], [])
-        contributors = await self._call_nodes(active, node_indices, CONTRIBUTORS_PATH, list[str], query)
-        plan = Plan(
-            secrets.token_hex(8), round_number, sorted(contributors), assign_participants(accepted, contributors)
-        )
-        return plan, Counter(name for held in contributors.values() for name in held) != Counter(accepted)
+    def _start_calls(self, plan: Plan) -> list[asyncio.Task[None]]:
+        for index in plan.node_indices:
+            if (index, plan) not in self._calls:
+                self._calls[index, plan] = start_task(self._collect_vote(index, plan))
+                self._calls[index, plan].add_done_callback(lambda _: self._changes.notify())
+        return [self._calls[index, plan] for index in plan.node_indices]
 
-    async def _call_node(self, node_index: int, path: str, reply_type: type[T], plan: Plan) -> T:
-        call: Awaitable[T] = self._control.call(node_index, path, reply_type, plan)
-        return await run_until_first(call, self._peers.wait_for_loss(node_index))
-
-    async def _call_nodes(
-        self, active: ActiveRound, node_indices: list[int], path: str, reply_type: type[T], plan: Plan
-    ) -> dict[int, T]:
-        """Return the replies of the nodes that succeed without lagging, which must be a majority."""
-        tasks = {index: start_task(self._call_node(index, path, reply_type, plan)) for index in node_indices}
-        replies: dict[int, T] = {}
+    async def _collect_vote(self, node_index: int, plan: Plan) -> None:
         try:
-            await self._peers.detect_lag(tasks, estimate_rebuild_time(active, len(node_indices)))
-            for index, task in tasks.items():
-                if task.done() and task.exception() is None:
-                    replies[index] = task.result()
-                elif task.done():
-                    logger.warning("node_left_out_of_reduction", failed_node=index, error=str(task.exception()))
-        finally:
-            for task in tasks.values():
-                task.cancel()
-        if len(replies) < self._peers.majority:
-            raise UnavailableError(f"{len(replies)} nodes answered {path}, but {self._peers.majority} are needed")
-        return replies
+            reply = await self._call_node(node_index, RESULT_PATH, ResultReply, plan)
+            reply.ending.verify(self._keys.trust_root, 1)
+        except CoframeError as error:
+            logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
+            raise
+        region, now = self._checkers.get_region(node_index), time.monotonic()
+        self._tally.add_vote(Vote(node_index, region, plan.node_indices, reply.ending), reply.is_stored)
+        self._first_vote_at = min(self._first_vote_at, now)
+        if self._tally.agreed_digest is not None and self._agreed_at > now:
+            self._agreed_at = now
+            self._report_wrong_copiers()
 
-    async def _collect_majority(self, plan: Plan) -> Combination:
-        """Return once a majority of the configured nodes has computed and stored the same revision."""
-        tasks = [start_task(self._call_node(index, REVISION_PATH, Combination, plan)) for index in plan.node_indices]
-        combinations: list[Combination] = []
-        errors: list[str] = []
+    def _request_copies(self) -> None:
+        """Begin at the first result, so that the other nodes have the update when the sites ask for it."""
+        tally = self._tally
+        digest = tally.agreed_digest or (None if tally.is_disputed else next(iter(tally.votes), None))
+        if digest is None or not tally.holders[digest]:
+            return
+        votes = tally.votes[digest]
+        busy = {index for (index, _), task in self._calls.items() if not task.done()}
+        if tally.agreed_digest is not None:  # Only a node whose region has this result is about to store it.
+            is_recent = time.monotonic() < self._agreed_at + MIN_LAG_S
+            busy &= {index for vote in votes for index in vote.plan_nodes if is_recent}
+        for index in self._peers.get_available_nodes().keys() - tally.holders[digest] - busy:
+            if (index, digest) not in self._copies:
+                self._copies[index, digest] = start_task(self._copy_result(index, votes[0].signed))
+
+    async def _copy_result(self, node_index: int, ending: SignedEnding) -> None:
+        revision, key = ending.get_revision(), (node_index, ending.digest)
+        request = CopyRequest(ending.result.message.report, revision, self._active.record.base_weights)
         try:
-            for next_reply in asyncio.as_completed(tasks):
-                try:
-                    combinations.append(await next_reply)
-                except (UnavailableError, IntegrityError) as error:
-                    errors.append(str(error))
-                if combinations and combinations[-1] != combinations[0]:
-                    # The node that differs has also computed a stripe, which the others have applied.
-                    raise UnavailableError(f"nodes {plan.node_indices} computed different revisions")
-                if combinations and combinations.count(combinations[-1]) >= self._peers.majority:
-                    return combinations[-1]
-        finally:
-            for task in tasks:
-                task.cancel()
-        raise UnavailableError(f"fewer than {self._peers.majority} nodes stored the same revision: {errors}")
+            reply = await self._call_node(node_index, COPY_PATH, CopyReply, request)
+        except CoframeError as error:
+            logger.info("result_not_copied", failed_node=node_index, round=self._plan.round_number, error=str(error))
+            await asyncio.sleep(MIN_LAG_S)
+            del self._copies[key]
+            return
+        if reply.weights == (revision and revision.weights):
+            self._tally.holders[ending.digest].add(node_index)
+        else:
+            self._wrong_copiers.add(key)
+            self._report_wrong_copiers()
+        self._changes.notify()
+
+    def _report_wrong_copiers(self) -> None:
+        for node_index, digest in sorted(self._wrong_copiers):
+            if digest == self._tally.agreed_digest:
+                self.report_wrong_node(node_index, "sum of the base weights and the update")
+
+    async def _call_node(self, node_index: int, path: str, reply_type: type[T], request: Message) -> T:
+        call: Awaitable[T] = self._control.call(node_index, path, reply_type, request)
+        return await run_until_first(call, self._wait_for_loss(node_index))
+
+    async def _wait_for_loss(self, node_index: int) -> NoReturn:
+        """A slow node may be the only one of its region."""
+        while node_index in self._peers.get_available_nodes():
+            await self._peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+        raise UnavailableError(f"node {node_index} is unavailable")

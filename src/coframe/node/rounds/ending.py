@@ -1,6 +1,7 @@
 """The last step of a round: its report, and the transaction that names it. Also the administrator's abort."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 import structlog
 from msgspec import UNSET, UnsetType
@@ -10,10 +11,23 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats import get_round_format
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState, Slot, list_submissions
 from coframe.node.state.records import Records
-from coframe.protocol.encoding import Message
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import Message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import RoundMetrics, RoundReview
-from coframe.protocol.rounds import Refusal, RefusedAttempt, Revision, RoundReport, RoundResult, Submission, Verdict
+from coframe.protocol.members import Standing
+from coframe.protocol.rounds import (
+    Refusal,
+    RefusedAttempt,
+    Revision,
+    RoundRecord,
+    RoundReport,
+    RoundResult,
+    Submission,
+    Verdict,
+)
+from coframe.protocol.signatures import Signed, Signer, merge_signatures
+from coframe.protocol.trust import TrustRoot
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -22,8 +36,8 @@ ABORT_CONCURRENCY = 32
 logger = structlog.get_logger()
 
 
-class Combination(Message, frozen=True):
-    """What the revision function returned. A node sends it only after it has stored the revision durably."""
+class Combination(NamedTuple):
+    """What the revision function returned."""
 
     revision: Revision | None
     skip: Refusal | None
@@ -31,18 +45,60 @@ class Combination(Message, frozen=True):
     is_new_best: bool = False
 
 
-async def commit_report(
-    ledger: Ledger,
-    records: Records,
+class RoundEnding(Message, frozen=True):
+    """What the transaction that ends a round writes."""
+
+    result: RoundResult
+    revision: Revision | None
+    carryover: RoundCarryover
+
+    def sign(self, signer: Signer) -> "SignedEnding":
+        revision = signer.sign_message(self.revision) if self.revision else None
+        return SignedEnding(signer.sign_message(self.result), revision, self.carryover)
+
+
+class SignedEnding(Message, frozen=True):
+    result: Signed[RoundResult]
+    revision: Signed[Revision] | None
+    carryover: RoundCarryover
+
+    @property
+    def digest(self) -> str:
+        """Covers no signature. Through the report's hash, it covers all that the round decides."""
+        return hash_bytes(encode_message(self.remove_signatures()))
+
+    def get_revision(self) -> Revision | None:
+        return self.revision.message if self.revision else None
+
+    def remove_signatures(self) -> RoundEnding:
+        return RoundEnding(self.result.message, self.get_revision(), self.carryover)
+
+    def verify(self, trust_root: TrustRoot, region_count: int) -> None:
+        trust_root.verify_message(self.result, region_count)
+        if self.revision is not None:
+            trust_root.verify_message(self.revision, region_count)
+
+
+def merge_endings(endings: Sequence[SignedEnding]) -> SignedEnding:
+    """Return the ending of which ``endings`` are copies, with all of their signatures."""
+    revisions = [ending.revision for ending in endings if ending.revision is not None]
+    result = merge_signatures([ending.result for ending in endings])
+    return SignedEnding(result, merge_signatures(revisions) if revisions else None, endings[0].carryover)
+
+
+def build_report(
     state: RoundState,
+    private_record: RoundRecord,
+    standings: Mapping[str, Standing],
     submissions: Sequence[Submission],
     attempts: Sequence[RefusedAttempt],
     combination: Combination,
     review: RoundReview | UnsetType,
-) -> RoundState | None:
-    """End the sealed round. Return the new state, or None if another attempt won."""
+    salt: str | None = None,
+) -> RoundReport:
+    """``standings`` are those before the round. Without ``salt``, the report gets a random one."""
     record, revision = state.require_record(), combination.revision
-    rules = get_round_format(record.version).records
+    rules, history = get_round_format(record.version).records, private_record.get_history()
     saved = {(item.participant, record.round_number) for item in submissions}
     if revision is None:
         best_revision = record.get_best_after_skip()
@@ -56,19 +112,29 @@ async def commit_report(
         combination.skip,
         combination.metrics,
         best_revision,
-        rules.update_standings(await records.get_standings(state), record.round_number, submissions),
+        rules.update_standings(standings, record.round_number, submissions),
         record.version,
         tuple(item for item in attempts if (item.participant, item.round_number) not in saved),
         review,
+        affiliations=private_record.affiliations,
     )
-    private_record = await records.get_private_record(state)
-    report, history = replace(report, affiliations=private_record.affiliations), private_record.get_history()
-    report = rules.complete_report(report, history.penalties, history.shares)
-    # The revision's blobs and the report are durable before the transaction that names them.
-    report_blob = await records.store_message(report, record.round_number)
+    return rules.complete_report(report, history.penalties, history.shares, salt)
+
+
+def build_ending(report: RoundReport, head: Revision) -> tuple[bytes, RoundEnding]:
+    """Return the encoded report, and the ending that names it. ``head`` is the newest revision before the round."""
+    data = encode_message(report)
+    report_blob = describe_blob(BlobKind.RECORD, report.record.round_number, data)
+    result = get_round_format(report.version).records.build_result(report, report_blob, report.revision or head)
+    return data, RoundEnding(result, report.revision, RoundCarryover.from_report(report))
+
+
+async def commit_ending(
+    ledger: Ledger, state: RoundState, ending: RoundEnding, signed: Sequence[Signed[Any] | None] = ()
+) -> RoundState | None:
+    """Return the new state, or None if another attempt won. The blobs that ``ending`` names must be durable."""
     reach_crash_point(CrashPoint.AFTER_REPORT_STORED)
-    result = rules.build_result(report, report_blob, revision or state.head)
-    ended = await ledger.end_round(state, result, revision, RoundCarryover.from_report(report))
+    ended = await ledger.end_round(state, ending.result, ending.revision, ending.carryover, signed=signed)
     if ended is not None:
         reach_crash_point(CrashPoint.AFTER_ROUND_ENDED)
     return ended
@@ -102,7 +168,10 @@ async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState,
         await map_concurrently(refuse_slot, pending, ABORT_CONCURRENCY)
         return None
     submissions, attempts = list_submissions(slots), await ledger.list_attempts(state.round_number)
-    review = RoundReview({}, (await records.get_private_record(state)).get_history())
-    if ended := await commit_report(ledger, records, state, submissions, attempts, Combination(None, abort), review):
+    private_record, standings = await records.get_private_record(state), await records.get_standings(state)
+    review = RoundReview({}, private_record.get_history())
+    report = build_report(state, private_record, standings, submissions, attempts, Combination(None, abort), review)
+    await records.store_message(report, state.round_number)
+    if ended := await commit_ending(ledger, state, build_ending(report, state.head)[1]):
         logger.warning("round_aborted", round=state.round_number, message=abort.message)
     return ended

@@ -102,7 +102,6 @@ class Peers:
         self.majority = settings.majority
         self.is_publishing = False
         self.has_capacity = False
-        self.unstored_round_number = 0  # The newest round whose revision this node's disk has refused.
         self._lacks_capacity_since: float | None = None
         self.progress = NodeProgress()
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
@@ -144,9 +143,6 @@ class Peers:
             remaining_s, has_spare_node = until - time.monotonic(), len(self._replies) - len(lagging) >= self.majority
             if remaining_s > (0 if has_spare_node else SLOW_NODE_EXPIRY_S - RECENT_LAG_S):
                 lagging.add(index)
-        # The slow nodes are left out only if the others are a majority, and that majority must store the revision.
-        if self.unstored_round_number and self.unstored_round_number > self._view.state.ended_round_number:
-            lagging.add(self.node_index)
         return Heartbeat(
             self._view.has_contact and 1 + len(reachable) >= self.majority,
             self.is_publishing,

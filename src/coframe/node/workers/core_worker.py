@@ -26,7 +26,6 @@ from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.cross_check import ATTESTATIONS_PATH
-from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.estimates import estimate_round_times
 from coframe.node.rounds.leadership import resign_while_remote, resign_while_slow
 from coframe.node.rounds.opener import Opener
@@ -34,6 +33,9 @@ from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
+from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
+from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
+from coframe.node.rounds.seal import SealReader
 from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
@@ -76,21 +78,15 @@ class CoreWorker:
         )
         self._follower = RoundFollower(runtime, control, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
-        self._reducer = Reducer(self.peers, runtime.blobs, control, self._follower)
-        reduction = ReductionDirector(control, self.peers, self._reducer.get_advancing_plan)
-        publisher = Publisher(ledger, records, reduction)
-        self._controller = Controller(
-            ledger,
-            view,
-            self.peers,
-            self._follower,
-            self._opener,
-            publisher,
-            wakeups,
-            lambda: self._reducer.slow_stripe_progress_at,
-        )
+        checkers, seals = self._follower.checkers, SealReader(view, self._follower, records, wakeups)
+        self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
+        self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
+        publisher = Publisher(ledger, records, runtime.keys, control, self.peers, checkers)
+        self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
+            RESULT_PATH: self._builder.handle_result,
+            COPY_PATH: ResultCopier(runtime.blobs, self._follower).handle_copy,
             HEARTBEAT_PATH: self._handle_heartbeat,
             WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
@@ -138,7 +134,9 @@ class CoreWorker:
             check = abort_round_without_payloads(
                 self._ledger, self._view, self._runtime.blobs, self._runtime.settings.node_index
             )
-            await run_until_first(self._follower.run(), self._controller.run(), check, is_recovering)
+            await run_until_first(
+                self._follower.run(), self._controller.run(), self._builder.run(), check, is_recovering
+            )
 
     async def raise_after_rewrite(self) -> None:
         await raise_after_rewrite(self._ledger, self._view)
