@@ -171,10 +171,6 @@ class Accumulator:
         finally:
             self._is_damaged |= confirmer is not None and confirmer.is_sum_damaged
 
-    async def list_contributors(self) -> list[str]:
-        async with self._lock:
-            return list(self._contributions)
-
     async def adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         """Of the participants in ``scope``, which have verdicts, make the sum hold exactly those of ``share``.
 

@@ -106,15 +106,6 @@ class SlotTable:
         elif current := await self._ledger.get_slot(self.round_number, slot.participant):
             self.adopt_slots([current])
 
-    async def read_submissions(self, participants: Sequence[str]) -> tuple[Submission, ...]:
-        """Return the submissions of ``participants``, whose verdicts have been recorded."""
-        await self._read_undecided_slots(participants)
-        submissions = list_submissions(self.slots[name] for name in participants if name in self.slots)
-        if len(submissions) != len(participants):
-            raise UnavailableError(f"{len(submissions)} of {len(participants)} expected verdicts exist")
-        await self._wait_for_verification(participants)
-        return submissions
-
     async def read_sealed_submissions(self) -> tuple[Submission, ...]:
         """Return the round's final submissions. The caller must know that the round has closed."""
         if not self._is_sealed and not self.is_complete:
