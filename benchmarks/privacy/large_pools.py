@@ -12,14 +12,13 @@ import argparse
 import numpy as np
 
 from benchmarks.learning.pools import create_honest_sites, get_definition
-from benchmarks.privacy.aggregates import MODEL, RECIPE, STEM, build_shelf_maps
-from benchmarks.privacy.revisions import simulate_delta
+from benchmarks.privacy.aggregates import MODEL, RECIPE, build_shelf_maps
+from benchmarks.privacy.revisions import generate_site_episodes, simulate_delta
 from benchmarks.privacy.separation import center_rows, print_recovery, solve_ridge
 from coframe.model.data import EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.simulation.federation import Federation
-from coframe.simulation.warehouse import generate_episodes
 
 SITE_COUNTS, ABSENCES, ROUND_COUNT = (100, 160, 224, 400), (0.05, 0.3), 30 * 96
 
@@ -32,12 +31,12 @@ def main() -> None:
     rounds = [federation.run_round(sites).verdicts for _ in range(16)]
     weights = np.array([[verdict.measurements.gate_weight or 0 for verdict in verdicts] for verdicts in rounds[4:]])
     base, simulated_seeds = federation.weights, range(24_000, 24_300)
-    simulated = center_rows([simulate_delta(base, index) for index in simulated_seeds])
+    simulated = center_rows([simulate_delta(federation.assets, base, index) for index in simulated_seeds])
     maps = center_rows(build_shelf_maps(simulated_seeds))
     decoder = simulated.T @ np.float32(solve_ridge(np.float64(simulated @ simulated.T), maps, 0.1))
 
     def decode_deltas(site_seed: int) -> list[np.ndarray]:
-        source = EpisodeSource(generate_episodes(STEM, site_seed, 4000))
+        source = EpisodeSource(generate_site_episodes(federation.assets, site_seed, 4000))
         batches = (source.sample_transitions(RECIPE.local_steps * BATCH_SIZE, bytes([index])) for index in range(2))
         return [np.float32(train(MODEL, RECIPE, base, batch) - base) @ decoder for batch in batches]
 

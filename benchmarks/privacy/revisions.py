@@ -21,10 +21,12 @@ from msgspec.structs import replace
 from benchmarks.privacy.aggregates import MODEL, STEM, build_shelf_maps, compute_auc, train_delta
 from benchmarks.privacy.first_layer import get_first_layer
 from benchmarks.privacy.separation import attack_observations, center_rows, decode_maps, get_prior, solve_ridge
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.validation import measure_held_out_ratios
-from coframe.model.data import EpisodeSource
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import RoundMetrics
@@ -33,7 +35,7 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.federation import Federation, TrainingSite, get_participant
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.simulation.public_data import generate_held_out_episodes
+from coframe.simulation.public_data import generate_centered_held_out_episodes, generate_held_out_episodes
 from coframe.simulation.warehouse import generate_episodes
 
 DELTA_UNIT = 2**16  # Q24 units in one unit of the saved float16 arrays.
@@ -71,14 +73,20 @@ class RecordingFederation(Federation):
         return scaled / step.sum_factor * 2 ** (8 + self.config.gates.contribution_shift) / metrics.total_weight
 
 
-def simulate_delta(base_weights: np.ndarray, seed: int) -> np.ndarray:
-    return train_delta(base_weights, generate_episodes(STEM, seed, 1024))
+def generate_site_episodes(assets: PoolAssets | None, seed: int, episode_count: int) -> Episodes:
+    """Return the episodes as a site trains on them: centered, unless ``assets`` is None."""
+    episodes = generate_episodes(STEM, seed, episode_count)
+    return episodes if assets is None else center_episodes(assets, episodes)
 
 
-def create_sites(site_seeds: range, arguments: argparse.Namespace) -> list[IntermittentSite]:
+def simulate_delta(assets: PoolAssets | None, base_weights: np.ndarray, seed: int) -> np.ndarray:
+    return train_delta(base_weights, generate_site_episodes(assets, seed, 1024))
+
+
+def create_sites(assets: PoolAssets | None, site_seeds: range, arguments: argparse.Namespace) -> list[IntermittentSite]:
     sites = [
         IntermittentSite(
-            TrainingSite(EpisodeSource(generate_episodes(STEM, seed, 4000))),
+            TrainingSite(EpisodeSource(generate_site_episodes(assets, seed, 4000))),
             arguments.absence,
             np.random.default_rng(seed),
         )
@@ -98,13 +106,20 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
     gates = replace(definition.config.gates, steady_share_limit=1 if arguments.no_steady_shares else UNSET)
     federation = RecordingFederation(definition, arguments.seed, arguments.threads, gates)
     site_seeds = range(100_000 * arguments.seed, 100_000 * arguments.seed + arguments.sites)
-    sites, held_out = create_sites(site_seeds, arguments), generate_held_out_episodes(STEM)
+    assets = federation.assets if arguments.format_version >= 5 and not arguments.no_centering else None
+    sites = create_sites(assets, site_seeds, arguments)
+    held_out = generate_held_out_episodes(STEM), generate_centered_held_out_episodes(federation.assets)
+
+    def measure_ratios() -> list[tuple[float, ...]]:
+        return [measure_held_out_ratios(MODEL, federation.weights, episodes, 16384)[:2] for episodes in held_out]
+
     names = "mean_deltas", "weights", "reputations", "fill_weights", "simulated_deltas", "simulated_maps"
-    rows: dict[str, list] = {name: [] for name in (*names, "first_layers")}
-    ratios = [measure_held_out_ratios(MODEL, federation.weights, held_out, 16384)[:2]]
+    rows: dict[str, list] = {name: [] for name in (*names, "first_layers", "revisions")}
+    ratios = [measure_ratios()]
     for round_index in range(arguments.rounds):
         verdicts, metrics, skip = federation.run_round(sites)
         if skip is None:
+            rows["revisions"].append(federation.weights)
             rows["first_layers"].append(get_first_layer(federation.weights))
             rows["mean_deltas"].append(np.float16(federation.invert_outer_step(metrics) / DELTA_UNIT))
             rows["weights"].append([0 if item.refusal else item.measurements.weight for item in verdicts])
@@ -116,14 +131,13 @@ def observe_rounds(arguments: argparse.Namespace) -> dict[str, np.ndarray]:
         if round_index in (arguments.rounds * quarter // 4 for quarter in (1, 2, 3)):
             seeds = range(1000 * round_index, 1000 * round_index + 100)
             with ThreadPoolExecutor(arguments.threads) as executor:
-                deltas = list(executor.map(partial(simulate_delta, federation.context.base_weights), seeds))
+                deltas = list(executor.map(partial(simulate_delta, assets, federation.context.base_weights), seeds))
             rows["simulated_deltas"].extend(np.float16(center_rows(deltas) / DELTA_UNIT))
             rows["simulated_maps"].extend(center_rows(build_shelf_maps(seeds)))
         if round_index >= arguments.rounds - AVERAGED_ROUND_COUNT:
-            ratios.append(measure_held_out_ratios(MODEL, federation.weights, held_out, 16384)[:2])
-    print(
-        f"Held-out ratios: {np.round(ratios[0], 4)} at the genesis, {np.mean(ratios[1:], axis=0).round(4)} at the end"
-    )
+            ratios.append(measure_ratios())
+    for label, first, last in zip(("unchanged", "centered"), ratios[0], np.mean(ratios[1:], axis=0), strict=True):
+        print(f"Held-out ratios, {label} frames: {np.round(first, 4)} at the genesis, {last.round(4)} at the end")
     print(f"{len(rows['weights'])} revisions, with {np.count_nonzero(rows['fill_weights'])} fills")
     return {name: np.array(values) for name, values in rows.items()} | {"site_seeds": np.array(site_seeds)}
 
@@ -161,7 +175,8 @@ def main(**defaults: object) -> None:
     parser.add_argument("--rounds", type=int, default=96)
     parser.add_argument("--absence", type=float, default=0.05, help="The probability that a site misses a round.")
     parser.add_argument("--turnover", type=int, default=0, help="This many sites leave, and as many join, one by one.")
-    parser.add_argument("--no-steady-shares", action="store_true", help="The control.")
+    parser.add_argument("--no-centering", action="store_true", help="A control.")
+    parser.add_argument("--no-steady-shares", action="store_true", help="A control.")
     parser.add_argument("--format-version", type=int, default=FORMAT_VERSION)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--output", type=Path, help="Save the observations to this .npz file.")

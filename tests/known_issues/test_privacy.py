@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.privacy.aggregates import MODEL, STEM, build_shelf_maps, compute_auc
+from benchmarks.privacy.aggregates import MODEL, build_shelf_maps, compute_auc
 from benchmarks.privacy.first_layer import get_first_layer, recover_floor_plans
-from benchmarks.privacy.revisions import IntermittentSite
+from benchmarks.privacy.revisions import IntermittentSite, generate_site_episodes
 from benchmarks.privacy.separation import MIN_AUC, compute_best_areas, solve_ridge
 from coframe.model.data import EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
@@ -14,7 +14,6 @@ from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.simulation.warehouse import generate_episodes
 from tests.known_issues.pools import create_site
 
 SEED = 1
@@ -63,13 +62,14 @@ def test_revisions_do_not_show_the_floor_plan_of_an_absent_site(definition, site
     assert measure_advantage((maps[:-2] + maps[2:]) / 2 - maps[1:-1]) < 0.1
 
 
-def observe_first_layers(site_seeds, round_count=4):
+def observe_first_layers(site_seeds, is_centered, round_count=4):
     """The tiny model's first layer is square, so its column space shows nothing. This pool has the model `small`."""
     definition = create_pool_definition(
         MODEL, Recipe(), RoundPolicy(quorum=1), 1, cache_directory=get_cache_directory()
     )
     federation, first_layers = Federation(definition, site_seeds[0], 2), []
-    sites = [TrainingSite(EpisodeSource(generate_episodes(STEM, seed, 1024))) for seed in site_seeds]
+    assets = federation.assets if is_centered else None
+    sites = [TrainingSite(EpisodeSource(generate_site_episodes(assets, seed, 1024))) for seed in site_seeds]
     for _ in range(round_count):
         federation.run_round(sites)
         first_layers.append(get_first_layer(federation.weights))
@@ -77,9 +77,11 @@ def observe_first_layers(site_seeds, round_count=4):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weights show every member the sites' floor plans")
-def test_weights_do_not_show_the_floor_plans():
+@pytest.mark.parametrize("is_centered", [True, False])
+def test_weights_show_the_floor_plans_only_without_centering(is_centered):
+    """tests/site/test_input_transform.py checks that a site with logs trains on centered frames."""
     member_seeds, shadow_seeds = range(MEMBER_COUNT), SIMULATED_SEEDS[:MEMBER_COUNT]
-    first_layers, shadow_layers = observe_first_layers(member_seeds), observe_first_layers(shadow_seeds)
+    first_layers, shadow_layers = (observe_first_layers(seeds, is_centered) for seeds in (member_seeds, shadow_seeds))
     candidates = recover_floor_plans(first_layers, [shadow_layers], MEMBER_COUNT)
-    assert np.sum(compute_best_areas(candidates, build_shelf_maps(member_seeds)) > MIN_AUC) <= 1
+    recovered_count = np.sum(compute_best_areas(candidates, build_shelf_maps(member_seeds)) > MIN_AUC)
+    assert recovered_count <= 1 if is_centered else recovered_count > 1

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.model.data import EpisodeSource
+from coframe.model.data import EpisodeSource, compute_mean_frame
 from coframe.model.export import export_model
 from coframe.model.formats import ShapeError
 from coframe.model.layout import initialize_weights
@@ -48,6 +48,28 @@ def test_float_model_matches_the_integer_model(path, weights):
     np.testing.assert_allclose(model.decode_latents(expected / 1024), network.decode(expected) / 1024, atol=TOLERANCE)
     assert (model.metadata["revision"], model.frame_stride, model.action_width) == ("7", 1, 3)
     assert {tensor.dtype for tensor in safetensors.numpy.load_file(path).values()} == {np.dtype(np.float32)}
+
+
+def test_folded_frame_offset_matches_the_integer_model_on_shifted_features(tmp_path, weights):
+    frames, network = generate_raw_episodes(99, 64).frames[:, 0] // 2, Network(MODEL, weights)
+    features, offset = STEM.compute_frame_features(frames), np.random.default_rng(0).integers(-500, 500, 256, np.int16)
+    mean_frame, models = compute_mean_frame(features) + offset, []
+    for frame_offset in (offset, None):
+        (path := tmp_path / "model").write_bytes(export_model(MODEL, STEM, weights, {}, None, mean_frame, frame_offset))
+        models.append(WorldModel.load(path))
+    expected = network.encode(features + offset)
+    for model in (models[0], models[1].center_on_frames(frames), models[0].center_on_frames(frames)):
+        assert np.array_equal(model.compute_features(frames), features / 1024)
+        np.testing.assert_allclose(model.encode_frames(frames), expected / 1024, atol=TOLERANCE, rtol=0)
+        decoded = model.decode_latents(expected / 1024)
+        np.testing.assert_allclose(decoded, (network.decode(expected) - offset) / 1024, atol=TOLERANCE)
+
+
+def test_centering_needs_frames_and_leaves_an_earlier_revision_unchanged(path):
+    model, frames = WorldModel.load(path), generate_raw_episodes(99, 4).frames
+    assert model.center_on_frames(frames) is model
+    with pytest.raises(ShapeError, match="expected at least 1 frame"):
+        model.center_on_frames(frames[:0])
 
 
 def test_two_cameras_and_a_state_vector_match_the_integer_model(tmp_path):

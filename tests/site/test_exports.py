@@ -33,10 +33,12 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.model_config import Recipe
+from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site import site_frame
 from coframe.site.declaration import load_settings
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
+from coframe.site.input_transform import InputTransform
 from coframe.site.manifest import MANIFEST_COPY_FILE_NAME, MANIFEST_FILE_NAME
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
@@ -357,9 +359,8 @@ def export_tensors(directory, trained_model, data, **options):
     settings = SiteSettings(data, fixed_frame=True, logs=LogOptions(state="joints", check_ranges=False, **options))
     with closing(SiteLogs(directory, settings, is_daemon=True)) as logs:
         logs.select_stem(assets.stem)
-        export = build_site_export(
-            directory, settings, model, assets, weights, logs.resolve_layout(assets.stem), None, {}
-        )
+        config, layout = create_open_config(model, Recipe()), logs.resolve_layout(assets.stem)
+        export = build_site_export(directory, settings, config, assets, weights, layout, InputTransform(), {})
     return {name: tensor.tobytes() for name, tensor in safetensors.numpy.load(export.content).items()}
 
 
@@ -473,11 +474,11 @@ async def test_restart_applies_changed_units_to_the_tuned_export_without_a_round
 
 def test_export_accepts_nan_only_in_an_unused_column(tmp_path, trained_model):
     write_named_recording(data := tmp_path / "logs", ["x", "unused", "y", "turn"])
-    config, weights, assets = trained_model
+    config, (_, weights, assets) = create_open_config(trained_model[0], Recipe()), trained_model
     settings = SiteSettings(data, logs=LogOptions(state="joints", check_ranges=False))
     with closing(SiteLogs(tmp_path, settings, is_daemon=True)) as logs:
         layout = logs.resolve_layout(assets.stem)
-    export = build_site_export(tmp_path, settings, config, assets, weights, layout, None, {})
+    export = build_site_export(tmp_path, settings, config, assets, weights, layout, InputTransform(), {})
     (tmp_path / "model").write_bytes(export.content)
     model = WorldModel.load(tmp_path / "model")
     latents = model.encode_frames(RAW.frames[0, 0], STATES[0, 0])

@@ -1,6 +1,7 @@
 """The public data of a pool and its withheld episodes, each stored as one safetensors blob."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -9,7 +10,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 from safetensors import SafetensorError
 
-from coframe.model.data import Episodes
+from coframe.model.data import Episodes, compute_mean_frame
 from coframe.model.formats import ShapeError
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import Bytes
@@ -27,6 +28,10 @@ class PoolAssets:
     probes: NDArray[np.int16]  # [probe, feature_width]
     genesis_embeddings: NDArray[np.int16]  # The latents of the probes under the genesis weights.
     validation: Episodes
+
+    @cached_property
+    def mean_frame(self) -> NDArray[np.int16]:
+        return compute_mean_frame(self.validation.frame_features)
 
 
 def _narrow_features(features: NDArray[np.int16]) -> NDArray[np.int8]:

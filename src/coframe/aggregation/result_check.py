@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.interfaces import AppliedRevision, FinishedRevision, References
 from coframe.aggregation.networks import borrow_network
 from coframe.aggregation.validation import (
@@ -57,7 +58,9 @@ class ResultCheck:
         # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
         factor = config.gates.result_sample_factor or 2
         counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
-        self._sample = draw_validation_sample(references.episodes, seed + b"result", *counts)
+        # Withheld episodes can show another scene than the public ones, so they are centered as a site's are.
+        episodes = center_episodes(assets, references.episodes) if self._is_withheld else references.episodes
+        self._sample = draw_validation_sample(episodes, seed + b"result", *counts)
         self._independent_count = self._count_independent_windows(references.episodes)
         self._base = self._best = measure_weights(self._model, self._sample, references.base_weights)
         if record.best_weights.digest != record.base_weights.digest:

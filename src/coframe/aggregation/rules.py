@@ -51,6 +51,7 @@ class CombiningRules:
     penalize_coalition: Callable[[GateConfig, RoundReview, Verdicts, RoundMetrics | None], RoundReview]
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
     has_steady_shares: bool = False
+    centers_frames: bool = False  # Whether sites train on, and use the revisions with, centered frames.
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
         return payload.get_payload_size(model, recipe, self.get_probe_count(model))

@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import click
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
+from coframe.aggregation.centering import compute_frame_offset
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import print_json, reserve_standard_output
@@ -27,12 +29,13 @@ from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import is_round_aborted, is_round_lost
+from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, is_centered
 from coframe.site.manifest import read_manifest
 from coframe.site.revision_commands import find_round_config
 from coframe.site.site_export import Export, build_site_export, describe_revision
 from coframe.site.site_inputs import hash_match
 from coframe.site.site_logs import SiteLogs
-from coframe.site.site_model import load_action_map
+from coframe.site.site_model import load_input_transform
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 
@@ -103,15 +106,19 @@ async def _build_export(
     weights = np.frombuffer(await read_blob(revision.weights), np.int32)
     metadata = describe_revision(pool, revision.number, hash_message(revision))
     if site_directory is None:
-        return Export(export_model(config.model, assets.stem, weights, metadata), metadata)
+        mean_frame = assets.mean_frame if is_centered(config) else None
+        return Export(export_model(config.model, assets.stem, weights, metadata, mean_frame=mean_frame), metadata)
     settings, layout = load_site_settings(site_directory, None), None
+    transform = load_input_transform(site_directory, settings, config, assets.stem)
     if settings.data is not None:
         with closing(SiteLogs(site_directory, settings, round_config=round_config or config)) as logs:
             layout = logs.resolve_layout(assets.stem)
+            if transform.frame_offset is None and is_centered(config):  # The daemon has not yet stored one.
+                sample = logs.select_stem(assets.stem, config).sample_buffered(OFFSET_SAMPLE_COUNT, b"export")
+                transform = replace(transform, frame_offset=compute_frame_offset(assets, sample.current))
     elif (manifest := read_manifest(site_directory)).match_hash == hash_match(settings.logs, assets.stem):
         layout = manifest.layout
     elif settings.logs.action_scale or settings.logs.state_scale:
         path = site_directory / SETTINGS_FILE_NAME
         raise ConfigError(f"action_scale and state_scale apply to the logs' columns; set `data` in {path}")
-    action_map = load_action_map(site_directory, settings, assets.stem)
-    return build_site_export(site_directory, settings, config.model, assets, weights, layout, action_map, metadata)
+    return build_site_export(site_directory, settings, config, assets, weights, layout, transform, metadata)

@@ -28,5 +28,6 @@ VERSION_5_COMBINING = CombiningRules(
     penalize_coalition=penalize_sites,
     choose_remedy=choose_remedy,
     has_steady_shares=True,
+    centers_frames=True,
 )
 VERSION_5 = replace(VERSION_4, version=5, audit=VERSION_5_AUDIT, combining=VERSION_5_COMBINING)

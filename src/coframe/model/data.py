@@ -35,6 +35,12 @@ class Episodes:
         return Episodes(self.frame_features[indices], self.action_features[indices])
 
 
+def compute_mean_frame(frames: Int16Array) -> Int16Array:
+    """Return the mean of `frames` [..., feature], rounded half up."""
+    rows = frames.reshape(-1, frames.shape[-1])
+    return np.asarray((rows.sum(axis=0, dtype=np.int64) + len(rows) // 2) // len(rows), np.int16)
+
+
 def interleave_episodes(parts: Sequence[Episodes]) -> Episodes:
     """Merge equally large `parts` so that every prefix of the result covers them evenly."""
     frames = np.stack([part.frame_features for part in parts], axis=1)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError, safe_open
 
-from coframe.model.export import ENCODER_EXPORT_FORMAT, EXPORT_FORMAT
+from coframe.model.export import ENCODER_EXPORT_FORMAT, EXPORT_FORMAT, MEAN_TENSOR_NAME, fold_frame_offset
 from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, Int16Array, ShapeError, check_shape
 from coframe.model.layout import LATENT_WIDTH, Part
 from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
@@ -130,6 +130,23 @@ class WorldModel:
         if self.state_width:
             features = features + self._project_vectors("state", state_values)
         return self._round_values(features, _FEATURE_LIMIT)
+
+    def center_on_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> "WorldModel":
+        """Return the model for the scene of these frames, which should be a few hundred from different moments.
+
+        A site's export is already centered for that site. A revision before format version 5 is returned unchanged.
+        """
+        features = self.compute_features(frames, states)
+        if not features.size:
+            raise ShapeError(f"frames give features of shape {features.shape}, expected at least 1 frame")
+        if MEAN_TENSOR_NAME not in self.tensors:
+            return self
+        mean = self._round_values(
+            features.reshape(-1, features.shape[-1]).mean(axis=0, dtype=np.float64), _FEATURE_LIMIT
+        )
+        is_image = self.tensors["stem.frame.weight"].any(axis=(1, 2, 3))
+        offset = np.where(is_image, self.tensors[MEAN_TENSOR_NAME] - mean, 0)
+        return WorldModel(fold_frame_offset(self.tensors, offset), {**self.metadata, "frames": "centered"})
 
     def encode_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map RGB frames [..., height, width, 3] of any size to latents [..., 64].

@@ -4,8 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.centering import compute_frame_offset, shift_frames
 from coframe.aggregation.validation import HORIZON
-from coframe.model.data import Episodes
+from coframe.model.data import Episodes, interleave_episodes
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import ModelConfig
 from coframe.simulation.calibration import CalibrationError
@@ -24,6 +26,7 @@ MAX_SITE_EPISODE_COUNT = 2048
 _WITHHELD_SEED, _PRETRAINING_SEED, _VALIDATION_SEED, _CALIBRATION_SEED, _HELD_OUT_SEED = (
     index << 60 for index in range(3, 8)
 )
+_HELD_OUT_SEEDS = range(_HELD_OUT_SEED, _HELD_OUT_SEED + 32)
 
 
 class PublicData(NamedTuple):
@@ -47,7 +50,17 @@ def _list_site_sizes(smallest: int, largest: int, site_count: int) -> list[int]:
 
 def generate_held_out_episodes(stem: Stem) -> Episodes:
     """Return episodes of warehouses that neither a pool's creation nor any simulated site sees."""
-    return generate_mixed_episodes(stem, range(_HELD_OUT_SEED, _HELD_OUT_SEED + 32), 64)
+    return generate_mixed_episodes(stem, _HELD_OUT_SEEDS, 64)
+
+
+def generate_centered_held_out_episodes(assets: PoolAssets) -> Episodes:
+    """Return the same episodes as a site scores them: each warehouse has the offset of 128 other episodes."""
+    parts = []
+    for seed in _HELD_OUT_SEEDS:
+        offset = compute_frame_offset(assets, generate_episodes(assets.stem, seed, 128, 1).frame_features)
+        episodes = generate_episodes(assets.stem, seed, 64)
+        parts.append(Episodes(shift_frames(episodes.frame_features, offset), episodes.action_features))
+    return interleave_episodes(parts)
 
 
 def generate_withheld_episodes(stem: Stem) -> Episodes:

@@ -380,7 +380,7 @@ class SiteAgent:
             if needs_export:
                 layout = await asyncio.to_thread(contributor.logs.resolve_layout, assets.stem)
                 metadata = describe_revision(site.pool.credentials.identity.pool_id, head.number, hash_message(head))
-                self._export_writer.revision = ExportedRevision(config.model, assets, weights, layout, metadata)
+                self._export_writer.revision = ExportedRevision(config, assets, weights, layout, metadata)
                 self._exported_revision = head
             await self._export_writer.update_export()
             check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.

@@ -15,7 +15,8 @@ from coframe.model.formats import Int32Array
 from coframe.model.network import Network
 from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.model_config import ModelConfig
-from coframe.site.action_rotation import ActionMap, map_episodes
+from coframe.site.action_rotation import map_episodes
+from coframe.site.input_transform import InputTransform
 
 
 class Estimate(NamedTuple):
@@ -55,10 +56,10 @@ def _sum_errors(network: Network, windows: Episodes) -> list[list[float]]:
     return [[float(np.square(errors, dtype=np.float64).sum()), divisor] for errors, divisor in pairs]
 
 
-def measure_clips(
-    model: ModelConfig, weights: Int32Array, sample: ClipSample, action_map: ActionMap | None
-) -> ClipRatios:
-    clips, windows = [join_windows([clip]) for clip in sample.clips], join_windows(sample.clips)
+def measure_clips(model: ModelConfig, weights: Int32Array, sample: ClipSample, transform: InputTransform) -> ClipRatios:
+    centering, action_map = InputTransform(transform.frame_offset), transform.action_map
+    clips = [centering.transform_episodes(join_windows([clip])) for clip in sample.clips]
+    windows = join_windows(sample.clips)
     actions = create_generator(b"shuffled actions").permutation(np.concatenate(list(windows.action_features)))
     parts = np.split(actions.reshape(windows.action_features.shape), np.cumsum([clip.episode_count for clip in clips]))
     shuffled = [Episodes(clip.frame_features, part) for clip, part in zip(clips, parts[:-1], strict=True)]

@@ -37,6 +37,12 @@ class StoredRotation(Message, frozen=True):
     episode_keys: tuple[str, ...] | UnsetType = UNSET  # The version keys of some training episodes, in hexadecimal.
 
 
+class StoredFrameOffset(Message, frozen=True):
+    inputs_hash: Digest  # Of the pool's assets and the site's camera options.
+    values: tuple[int, ...]  # Q10, for each feature.
+    version: Literal[1] = 1
+
+
 class LeftOutReport(Message, frozen=True):
     lines: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
 
@@ -44,10 +50,11 @@ class LeftOutReport(Message, frozen=True):
 FILE_NAMES = {
     ScoreHistory: ".coframe-scores.json",
     StoredRotation: ".coframe-action-rotation.json",
+    StoredFrameOffset: ".coframe-frame-offset.json",
     VoteHistory: ".coframe-votes.json",
     LeftOutReport: ".coframe-left-out.json",
 }
-Record = TypeVar("Record", ScoreHistory, StoredRotation, VoteHistory, LeftOutReport)
+Record = TypeVar("Record", ScoreHistory, StoredRotation, StoredFrameOffset, VoteHistory, LeftOutReport)
 
 
 def load_record(directory: Path, record_type: type[Record]) -> Record | None:
@@ -58,7 +65,7 @@ def load_record(directory: Path, record_type: type[Record]) -> Record | None:
     return None
 
 
-def save_record(directory: Path, record: ScoreHistory | StoredRotation | VoteHistory | LeftOutReport) -> None:
+def save_record(directory: Path, record: Record) -> None:
     write_record(directory / FILE_NAMES[type(record)], record)
 
 

@@ -1,4 +1,4 @@
-"""Keeps ``export_path`` at the newest revision, with the site's present action rotation."""
+"""Keeps ``export_path`` at the newest revision, with the site's present input transform."""
 
 import asyncio
 import glob
@@ -9,16 +9,16 @@ from typing import NamedTuple
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.model.formats import Int32Array
-from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.pool_config import PoolConfig
 from coframe.site.input_layout import InputLayout
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
-from coframe.site.site_model import load_action_map
+from coframe.site.site_model import load_input_transform
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, write_output_file
 
 
 class ExportedRevision(NamedTuple):
-    model: ModelConfig
+    config: PoolConfig
     assets: PoolAssets
     weights: Int32Array  # They must not change afterwards.
     layout: InputLayout
@@ -53,17 +53,17 @@ class ExportWriter:
         self.revision: ExportedRevision | None = None
 
     async def update_export(self) -> None:
-        """Write ``revision``, unless the file has it with the same rotation and layout."""
+        """Write ``revision``, unless the file has it with the same transform and layout."""
         async with self._lock:
             if self.revision is not None and self._settings.export_path is not None:
                 await asyncio.to_thread(self._write_export, self.revision, self._settings.export_path)
 
     def _write_export(self, revision: ExportedRevision, path: Path) -> None:
-        directory, settings, (model, assets, weights, layout, metadata) = self._directory, self._settings, revision
-        action_map = load_action_map(directory, settings, assets.stem)
-        inputs = metadata, layout, None if action_map is None else action_map.tobytes()
+        directory, settings, (config, assets, weights, layout, metadata) = self._directory, self._settings, revision
+        transform = load_input_transform(directory, settings, config, assets.stem)
+        inputs = metadata, layout, [None if part is None else part.tobytes() for part in vars(transform).values()]
         if inputs != self._written_inputs:
-            export = build_site_export(directory, settings, model, assets, weights, layout, action_map, metadata)
+            export = build_site_export(directory, settings, config, assets, weights, layout, transform, metadata)
             # A controller may reload the file whenever it changes, so a restart does not replace an equal one.
             if self._written_inputs is not None or not _has_same_export(path, export.content):
                 write_output_file(path, export.content, MODEL_EXPORT_SIGNATURE)

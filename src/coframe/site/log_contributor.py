@@ -10,6 +10,7 @@ import structlog
 from msgspec import UNSET, UnsetType
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.centering import compute_frame_offset
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
 from coframe.audit.trace_directory import TraceDirectory
@@ -24,9 +25,9 @@ from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment
-from coframe.site.action_rotation import map_transitions
 from coframe.site.advice import get_advice
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
+from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, InputTransform, is_centered
 from coframe.site.local_gates import predict_refusal
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.settings import SiteSettings
@@ -133,12 +134,12 @@ class _PrioritizedResponder:
 
 
 class LogContributor(Contributor):
-    """Trains with the site's action rotation and in its fixed frame if it has them, and predicts the gates' verdict."""
+    """Trains with the site's input transform, in its fixed frame if it has one, and predicts the gates' verdict."""
 
     has_private_data = True
 
     def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
-        """Only the daemon fits and stores an action rotation: a command may read other logs."""
+        """Only the daemon fits and stores the transform: a command may read other logs."""
         self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()
         self._directory, self._settings, self._is_daemon = directory, settings, is_daemon
         super().__init__(self.logs, thread_count=settings.thread_count)
@@ -180,10 +181,14 @@ class LogContributor(Contributor):
         model = self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights)
         try:
             if self._is_daemon:
+                # A sample beyond the buffer would wait for the refill, which is suspended.
+                model.update_centering(min(OFFSET_SAMPLE_COUNT, model.source.cached_count))
                 model.initialize_rotation(transitions)
         except (CoframeError, OSError) as error:
-            logger.warning("the action rotation was not fitted", cause=str(error))
-        return map_transitions(transitions, model.load_action_map())
+            logger.warning("the input transform was not updated", cause=str(error))
+        # The sample's own offset removes its background exactly, whatever the site has stored.
+        offset = compute_frame_offset(job.assets, transitions.current) if is_centered(job.config) else None
+        return InputTransform(offset, model.load_action_map()).transform_transitions(transitions)
 
     def protect_files(self, directory: Path) -> None:
         with self._suspend_background():

@@ -11,6 +11,7 @@ import numpy as np
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.centering import compute_frame_offset
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogSource
@@ -24,6 +25,7 @@ from coframe.protocol.rounds import Revision
 from coframe.site.clip_scores import measure_clips
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
+from coframe.site.input_transform import InputTransform, is_centered, load_frame_offset
 from coframe.site.manifest import read_manifest
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME, keep_action_positions, open_other_logs
@@ -79,6 +81,7 @@ async def evaluate_revisions(
     numbers: Sequence[int],
     uses_held_out: bool,
     max_window_count: int,
+    is_other_data: bool = False,
 ) -> list[RevisionScore]:
     """Score revisions on the same ``max_window_count`` windows. No ``numbers`` means the genesis and the newest two.
 
@@ -117,7 +120,11 @@ async def evaluate_revisions(
             logger.warning("a revision is left out, because the pool no longer has its weights", revision=number)
             continue
         action_map = load_action_map(directory, settings, assets.stem) if is_held_out or not uses_held_out else None
-        ratios = measure_clips(config.model, weights, sample, action_map)
+        # The site's offset applies to its own logs, as in its exports. Other logs can show another scene.
+        offset = None if is_other_data else load_frame_offset(directory, settings, config)
+        if offset is None and is_centered(config):
+            offset = compute_frame_offset(assets, np.concatenate([clip.frame_features for clip in sample.clips]))
+        ratios = measure_clips(config.model, weights, sample, InputTransform(offset, action_map))
         scores.append(
             RevisionScore(
                 number,
@@ -181,7 +188,7 @@ async def write_tuned_revision(
         hash_message(revision),
         tuned.published_ratio,
         tuned.tuned_ratio,
-        tuned.action_map is not None,
+        tuned.transform.action_map is not None,
         tuned.step_count,
         source.held_out_episode_count,
     )

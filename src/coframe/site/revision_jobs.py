@@ -25,9 +25,10 @@ logger = structlog.get_logger()
 
 
 def record_score(model: SiteModel) -> ScoreHistory:
-    """Update the action rotation, and add the revision's score to the stored history."""
+    """Update the input transform, and add the revision's score to the stored history."""
     model.on_step()
     history = ScoreHistory()
+    model.update_centering()
     model.update_rotation()
     if model.source.held_out_episode_count:
         history = (load_record(model.directory, ScoreHistory) or history).add_score(
@@ -41,7 +42,7 @@ class RevisionJobs:
     """Each kind of job has its own runner, so that neither fine-tuning nor the network delays a score."""
 
     def __init__(self, after_scoring: Callable[[], Awaitable[None]]) -> None:
-        """Scoring can change the action rotation, so ``after_scoring`` updates the export."""
+        """Scoring can change the input transform, so ``after_scoring`` updates the export."""
         self._after_scoring = after_scoring
         self._scoring = LatestJobRunner("the revision was not scored")
         self._reporting = LatestJobRunner("the error report was not sent")

@@ -8,9 +8,9 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.alignment.frames import fold_rotation
 from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
-from coframe.protocol.model_config import ModelConfig
-from coframe.site.action_rotation import ActionMap
+from coframe.protocol.pool_config import PoolConfig
 from coframe.site.input_layout import InputLayout, adapt_stem
+from coframe.site.input_transform import InputTransform, is_centered
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 
@@ -27,22 +27,26 @@ def describe_revision(pool: str, revision: int, revision_hash: str) -> dict[str,
 def build_site_export(
     directory: Path,
     settings: SiteSettings,
-    model: ModelConfig,
+    config: PoolConfig,
     assets: PoolAssets,
     weights: Int32Array,
     layout: InputLayout | None,
-    action_map: ActionMap | None,
+    transform: InputTransform,
     metadata: Mapping[str, str],
 ) -> Export:
-    """Return ``weights`` for the site's logged values, with ``action_map``, and in its fixed frame if it has one.
+    """Return ``weights`` for the site's logged values, with ``transform``, and in its fixed frame if it has one.
 
     ``layout`` is None for a site without logs, whose export takes the pool's inputs.
     """
-    metadata = {**metadata, "frame": "pool"}
-    if action_map is not None:
+    model, metadata = config.model, {**metadata, "frame": "pool"}
+    if transform.frame_offset is not None:
+        metadata["frames"] = "centered"
+    if transform.action_map is not None:
         metadata["actions"] = "rotated"
     if settings.fixed_frame:
         alignment = align_to_site_frame(directory, model, assets, weights)
         weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
     stem = assets.stem if layout is None else adapt_stem(assets.stem, layout, settings.logs)
-    return Export(export_model(model, stem, weights, metadata, action_map), metadata)
+    mean_frame = assets.mean_frame if is_centered(config) else None
+    content = export_model(model, stem, weights, metadata, transform.action_map, mean_frame, transform.frame_offset)
+    return Export(content, metadata)

@@ -26,14 +26,21 @@ from coframe.site.action_rotation import (
     RATIO_SAMPLE_COUNT,
     ActionMap,
     fit_action_map,
-    map_episodes,
-    map_transitions,
     measure_one_step_ratio,
     select_action_map,
 )
+from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.input_layout import InputLayout
+from coframe.site.input_transform import (
+    OFFSET_SAMPLE_COUNT,
+    InputTransform,
+    is_centered,
+    load_frame_offset,
+    select_frame_offset,
+    update_frame_offset,
+)
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export, describe_revision
 
@@ -46,7 +53,7 @@ STORED_EPISODE_KEY_COUNT = 64
 
 class TunedModel(NamedTuple):
     weights: Int32Array
-    action_map: ActionMap | None
+    transform: InputTransform
     step_count: int
     published_ratio: float
     tuned_ratio: float
@@ -71,6 +78,11 @@ def load_action_map(directory: Path, settings: SiteSettings, stem: Stem) -> Acti
     """Return the map that the site trains and exports with."""
     stored = _load_rotation(directory, settings, stem) if settings.action_rotation else None
     return None if stored is None or stored.rows is None else np.array(stored.rows) / Q16_ONE
+
+
+def load_input_transform(directory: Path, settings: SiteSettings, config: PoolConfig, stem: Stem) -> InputTransform:
+    """Return the stored transform, without reading the logs."""
+    return InputTransform(load_frame_offset(directory, settings, config), load_action_map(directory, settings, stem))
 
 
 @dataclass(frozen=True)
@@ -102,15 +114,27 @@ class SiteModel:
         is_applicable = self._can_rotate() or self._has_fitted_episodes()
         return load_action_map(self.directory, self.settings, self.assets.stem) if is_applicable else None
 
+    def load_transform(self) -> InputTransform:
+        return InputTransform(self._load_centering().frame_offset, self.load_action_map())
+
+    def update_centering(self, max_count: int = OFFSET_SAMPLE_COUNT) -> None:
+        """Store the frame offset of ``max_count`` buffered transitions, unless the stored one still fits them."""
+        # After a start, the buffer has too few episodes to improve on a stored offset.
+        is_filling = self.source.is_loading and self.source.cached_count < DEFAULT_EXAMPLE_COUNT
+        if is_centered(self.config) and not (is_filling and self._load_centering().frame_offset is not None):
+            frames = self._sample_training(max_count).current
+            update_frame_offset(self.directory, self.settings, self.config, self.assets, frames)
+
     def initialize_rotation(self, transitions: Transitions) -> None:
         """Fit the first map before a site's first delta, unless its logs are as predictable as the public ones."""
         if self._can_rotate() and _load_rotation(self.directory, self.settings, self.assets.stem) is None:
+            centering = self._load_centering()
             own_ratio, public_ratio = (
                 measure_one_step_ratio(self.config.model, self.weights, episodes)
-                for episodes in (self.held_out, self.assets.validation)
+                for episodes in (centering.transform_episodes(self.held_out), self.assets.validation)
             )
             if own_ratio > public_ratio + MIN_RATIO_GAIN:
-                self._save_rotation(self._select_map(transitions), self.revision)
+                self._save_rotation(self._select_map(transitions, centering), self.revision)
 
     def update_rotation(self) -> None:
         """Drop a map that no longer helps. Fit another periodically, and after new recordings."""
@@ -118,17 +142,17 @@ class SiteModel:
             (self.directory / FILE_NAMES[StoredRotation]).unlink(missing_ok=True)  # It was fitted to other logs.
         if not self._can_rotate():
             return
-        stored = _load_rotation(self.directory, self.settings, self.assets.stem)
+        stored, centering = _load_rotation(self.directory, self.settings, self.assets.stem), self._load_centering()
         if (
             stored
             and stored.version > 1
             and stored.sample_hash == self.sample_hash
             and self.revision < stored.fitted_revision + REFIT_INTERVAL
         ):
-            if stored.rows is not None and self._select_map(None) is None:
+            if stored.rows is not None and self._select_map(None, centering) is None:
                 self._save_rotation(None, stored.fitted_revision)
         else:
-            self._save_rotation(self._select_map(self._sample_training(FIT_TRANSITION_COUNT)), self.revision)
+            self._save_rotation(self._select_map(self._sample_training(FIT_TRANSITION_COUNT), centering), self.revision)
 
     def compute_score(self) -> HeldOutScore:
         def measure_ratios(episodes: Episodes) -> list[int]:
@@ -136,12 +160,15 @@ class SiteModel:
             ratios = measure_held_out_ratios(self.config.model, self.weights, episodes)
             return [round(Q16_ONE * ratio) for ratio in (ratios.one_step, ratios.five_step)]
 
-        one_step, five_step = measure_ratios(self.held_out)
-        action_map = self.load_action_map()
-        rotated = None if action_map is None else measure_ratios(map_episodes(self.held_out, action_map))[0]
+        transform, rotated = self.load_transform(), None
+        centering = InputTransform(transform.frame_offset)
+        one_step, five_step = measure_ratios(centering.transform_episodes(self.held_out))
+        if transform.action_map is not None:
+            rotated = measure_ratios(transform.transform_episodes(self.held_out))[0]
+        transitions = centering.transform_transitions(self._sample_training(RATIO_SAMPLE_COUNT))
         training, public = (
             round(Q16_ONE * measure_one_step_ratio(self.config.model, self.weights, examples))
-            for examples in (self._sample_training(RATIO_SAMPLE_COUNT), self.assets.validation)
+            for examples in (transitions, self.assets.validation)
         )
         return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
 
@@ -149,18 +176,19 @@ class SiteModel:
         """Return whether the site approves this revision as a round's base, or UNSET if it reports no errors."""
         if not self.settings.disclosure.report_errors or not self.source.held_out_episode_count:
             return msgspec.UNSET
-        held_out = map_episodes(self.held_out, self.load_action_map())
+        held_out = self.load_transform().transform_episodes(self.held_out)
         vote, history = cast_vote(load_record(self.directory, VoteHistory), self.config.model, self.weights, held_out)
         save_record(self.directory, history)
         return vote
 
     def fine_tune(self) -> TunedModel:
         """Train on the transitions that ``source`` has in memory. Nothing is stored."""
-        model = self.config.model
-        published_ratio = measure_held_out_ratios(model, self.weights, self.held_out).one_step
-        training = self._sample_training(MAX_TUNING_TRANSITION_COUNT)
-        action_map = self._select_map(training) if self._can_rotate() else None
-        held_out, training = map_episodes(self.held_out, action_map), map_transitions(training, action_map)
+        model, held_out, training = self.config.model, self.held_out, self._sample_training(MAX_TUNING_TRANSITION_COUNT)
+        offset = select_frame_offset(self.directory, self.settings, self.config, self.assets, training.current)
+        centering = InputTransform(offset)
+        published_ratio = measure_held_out_ratios(model, self.weights, centering.transform_episodes(held_out)).one_step
+        transform = InputTransform(offset, self._select_map(training, centering) if self._can_rotate() else None)
+        held_out, training = transform.transform_episodes(held_out), transform.transform_transitions(training)
         weights, step_count = fine_tune_weights(
             model,
             self.weights,
@@ -173,18 +201,21 @@ class SiteModel:
         )
         tuned_ratio = measure_held_out_ratios(model, weights, held_out).one_step
         if published_ratio < min(1.0, tuned_ratio):  # The checkpoints were compared on a smaller sample.
-            return TunedModel(self.weights, None, 0, published_ratio, published_ratio)
-        return TunedModel(weights, action_map, step_count, published_ratio, tuned_ratio)
+            return TunedModel(self.weights, centering, 0, published_ratio, published_ratio)
+        return TunedModel(weights, transform, step_count, published_ratio, tuned_ratio)
 
     def encode_export(self, pool: str, revision_hash: str, tuned: TunedModel | None = None) -> bytes:
         """Return the revision, or ``tuned``, as ``build_site_export`` does."""
         metadata = describe_revision(pool, self.revision, revision_hash)
         if tuned:
             metadata["tuned_step_count"] = str(tuned.step_count)
-        weights, action_map = (tuned.weights, tuned.action_map) if tuned else (self.weights, self.load_action_map())
+        weights, transform = (tuned.weights, tuned.transform) if tuned else (self.weights, self.load_transform())
         return build_site_export(
-            self.directory, self.settings, self.config.model, self.assets, weights, self.layout, action_map, metadata
+            self.directory, self.settings, self.config, self.assets, weights, self.layout, transform, metadata
         ).content
+
+    def _load_centering(self) -> InputTransform:
+        return InputTransform(load_frame_offset(self.directory, self.settings, self.config))
 
     def _can_rotate(self) -> bool:
         return self.settings.action_rotation and self.source.held_out_episode_count > 0
@@ -198,12 +229,14 @@ class SiteModel:
         self.on_step()
         return self.source.sample_buffered(max_count, self.revision.to_bytes(8))
 
-    def _select_map(self, training: Transitions | None) -> ActionMap | None:
+    def _select_map(self, training: Transitions | None, centering: InputTransform) -> ActionMap | None:
         model, fitted = self.config.model, None
         if training is not None:
+            training = centering.transform_transitions(training)
             fitted = fit_action_map(model, self.assets.stem, self.weights, training, self.on_step)
         self.on_step()
-        return select_action_map(model, self.weights, self.held_out, self.load_action_map(), fitted)
+        held_out = centering.transform_episodes(self.held_out)
+        return select_action_map(model, self.weights, held_out, self.load_action_map(), fitted)
 
     def _save_rotation(self, action_map: ActionMap | None, fitted_revision: int) -> None:
         rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))

@@ -46,7 +46,9 @@ def compare_revisions(
     uses_held_out = not episodes and not is_other_data
     scores = run_with_client(
         directory,
-        lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out, max_window_count),
+        lambda pool: evaluate_revisions(
+            pool, directory, settings, revisions, uses_held_out, max_window_count, is_other_data
+        ),
     )
     if uses_held_out and not all(score.is_held_out for score in scores):
         click.echo(
