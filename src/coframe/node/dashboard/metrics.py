@@ -29,7 +29,7 @@ def render_metrics(
     """``status`` is None while the node has no quorum; it then reports only itself."""
     metrics = [*_list_node_metrics(slowness, health), *request_metrics]
     if status is not None:
-        metrics += _list_pool_metrics(status)
+        metrics += [*_list_pool_metrics(status), _build_wrong_result_metric(slowness, status)]
     return generate_latest(_Snapshot(metrics))
 
 
@@ -94,14 +94,17 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)
     yield _build_gauges("sites_by_release", "Sites that have joined.", "release", status.release_counts)
     yield _build_gauge("format_version", "The format version of the next round.", status.format_version or 0)
-    wrong_rounds = {str(result.node_index): result.round_number for result in status.wrong_results}
-    description = "The last round in which other regions outvoted that node's result, if it is recent."
-    yield _build_gauges("wrong_result_round", description, "node", wrong_rounds)
     yield from _list_site_error_metrics(status.site_errors)
     if status.round is not None:
         yield from _list_live_round_metrics(status.round)
     if status.last_ended_round is not None:
         yield from _list_ended_round_metrics(status.last_ended_round)
+
+
+def _build_wrong_result_metric(nodes: Iterable[str], status: PoolStatus) -> Metric:
+    rounds = dict.fromkeys(nodes, 0) | {str(item.node_index): item.round_number for item in status.wrong_results}
+    description = "The last round in which other regions outvoted that node's result, or 0 if none is recent."
+    return _build_gauges("wrong_result_round", description, "node", rounds)
 
 
 def _list_site_error_metrics(summary: SiteErrorSummary) -> Iterator[Metric]:

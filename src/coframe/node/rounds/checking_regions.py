@@ -172,4 +172,5 @@ class CheckerSelection:
             logger.info("checking_nodes_selected", nodes=nodes)
         if (nodes, ranked) != (self.nodes, self.ranked_regions):
             self.ranked_regions, self.regions, self.nodes = ranked, regions, nodes
+            self._peers.checking_nodes = nodes
             self.changes.notify()

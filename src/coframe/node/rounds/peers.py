@@ -104,6 +104,7 @@ class Peers:
         self.has_capacity = False
         self._lacks_capacity_since: float | None = None
         self.progress = NodeProgress()
+        self.checking_nodes: tuple[int, ...] = ()  # ``CheckerSelection.nodes``, for the health view.
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.changes = Notifier()
         self.clock_rates = ClockRates(settings.majority)
@@ -181,6 +182,7 @@ class Peers:
             tuple(states.get(index, NodeState.UNREACHABLE) for index in indices),
             self._list_regions(),
             tuple(answering[index].round_trips_ms if index in answering else () for index in indices),
+            checking_nodes=self.checking_nodes,
         )
 
     def get_available_nodes(self) -> dict[int, Heartbeat]:
