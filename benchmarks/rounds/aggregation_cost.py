@@ -50,7 +50,7 @@ def main() -> None:
     site = TrainingSite(EpisodeSource(generate_episodes(context.assets.stem, 1, 512)), generate_frame(b"cost"))
     start_weights, transitions = site.prepare_training(context, b"")
     delta = train(model, recipe, start_weights, transitions, thread_count=4) - start_weights
-    payload = build_payload(context.config, context.assets, site.frame, start_weights, delta)
+    payload = build_payload(context.config, context.assets, site.get_frame(context), start_weights, delta)
     partial_sum, (stripe,) = context.create_partial_sum(), context.split_stripes(1)
     verdict = time_stage("Align, gate and add one delta", lambda: context.evaluate_without_audit(payload, partial_sum))
     accepted = [SiteResult(verdict)] * 8  # The warm-up and the repeats each added it.

@@ -14,14 +14,14 @@ from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, RoundMetrics
-from coframe.protocol.model_config import Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import SiteResult, TrainingSite
 from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
 from tests.aggregation.sites import create_audited_site
 from tests.aggregation.test_confirmed_verdicts import build_slot
 
-DELTA_OFFSET = get_delta_offset(512)
+DELTA_OFFSET = get_delta_offset(MODEL_PRESETS["small"], 512)
 
 
 @pytest.fixture(scope="module")

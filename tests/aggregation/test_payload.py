@@ -18,7 +18,7 @@ from coframe.model.trainer import train
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 
-DELTA_OFFSET = get_delta_offset(512)
+DELTA_OFFSET = get_delta_offset(MODEL_PRESETS["small"], 512)
 
 
 def decode_reference(section, symbol_count):

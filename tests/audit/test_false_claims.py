@@ -23,9 +23,9 @@ from coframe.audit.step_sample import StepSample
 from coframe.audit.summaries import StepSummaries
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.formats import Int32Array, Int64Array
-from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
+from coframe.model.layout import list_layers, split_layers
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MAX_LOCAL_STEPS, Architecture, ModelConfig, Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, MAX_LOCAL_STEPS, Architecture, ModelConfig, Recipe
 from coframe.testbed.forgers.claim_forgeries import HiddenSpike, ShiftedMixtureEntry, WrappedVariance, flatten_spike
 from coframe.testbed.forgers.detection import measure_detection
 from coframe.testbed.forgers.operation_forgeries import ScaledTensor
@@ -191,7 +191,7 @@ class WrappedDiagonal(Forgery):
 
     def modify_gradients(self, trainer: ForgingTrainer) -> None:
         gradients = split_layers(trainer.model, trainer.gradients)[list_layers(trainer.model, "predictor")[0].index]
-        gradients[np.diag_indices(LATENT_WIDTH)] ^= np.int32(-(1 << 31))
+        gradients[np.diag_indices(DEFAULT_LATENT_WIDTH)] ^= np.int32(-(1 << 31))
 
 
 def test_a_false_top_bit_is_refused_if_a_gradient_has_both_columns_in_one_tree() -> None:

@@ -3,9 +3,9 @@ import tracemalloc
 import numpy as np
 
 from coframe.model import kernels
-from coframe.model.layout import LATENT_WIDTH, get_parameter_count
+from coframe.model.layout import get_parameter_count
 from coframe.model.network import Network
-from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, MODEL_PRESETS
 
 MODEL = MODEL_PRESETS["small"]
 
@@ -17,7 +17,7 @@ def predict_twice(network, weights):
     network.load(weights)
     latents = network.predict(network.predict(network.encode(features), actions), actions)
     network.unload()
-    assert latents.shape == (5, LATENT_WIDTH)
+    assert latents.shape == (5, DEFAULT_LATENT_WIDTH)
     return latents
 
 

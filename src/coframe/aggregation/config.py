@@ -21,7 +21,7 @@ LARGE_POOL_STEP_QUARTERS = 16
 DEFAULT_MOMENTUM = Q16_ONE // 2
 ADDED_GATE_FIELDS = ("momentum", "contraction", "coalitions")
 MIN_WITHHELD_EPISODE_COUNT = 8
-_LARGE_MODEL_PROBE_COUNT, _LARGE_MODEL_WEIGHT_COUNT = 128, 1 << 21
+_LARGE_MODEL_PROBES_PER_LATENT, _LARGE_MODEL_WEIGHT_COUNT = 2, 1 << 21
 # Parameters times rollouts. Their sampling noise was the main cause of changes in an honest site's weight.
 _ROLLOUT_BUDGET = 250 * 10**6
 _MIN_CONTRACTION = Q16_ONE // 100
@@ -33,7 +33,7 @@ def _is_large(model: ModelConfig) -> bool:
 
 def get_probe_count(model: ModelConfig) -> int:
     """A node recomputes every probe of every delta, so a large model has fewer."""
-    return _LARGE_MODEL_PROBE_COUNT if _is_large(model) else PROBE_COUNT
+    return _LARGE_MODEL_PROBES_PER_LATENT * model.get_latent_width() if _is_large(model) else PROBE_COUNT
 
 
 def choose_rounding_quarters(model: ModelConfig, site_count: int) -> int:

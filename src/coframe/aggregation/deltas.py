@@ -14,9 +14,10 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network, embed_probes
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
-from coframe.alignment.frames import FRAME_ENTRY_LIMIT, fold_layers, list_frame_layers
+from coframe.alignment.frames import fold_layers, list_frame_layers
 from coframe.alignment.procrustes import (
     Alignment,
+    get_frame_entry_limit,
     solve_procrustes,
 )
 from coframe.model.formats import MASTER_LIMIT
@@ -82,8 +83,8 @@ class DeltaAligner:
     def compute_start_layers(self, payload: Payload) -> Layers:
         """Return the base weights in the payload's frame. Raises ``RefusalError`` if an entry is too large to fold."""
         magnitude = int(np.abs(payload.frame, dtype=np.int64).max())
-        if magnitude > FRAME_ENTRY_LIMIT:
-            message = f"the starting frame has an entry of magnitude {magnitude}, limit {FRAME_ENTRY_LIMIT} (Q24)"
+        if magnitude > (limit := get_frame_entry_limit(len(payload.frame))):
+            message = f"the starting frame has an entry of magnitude {magnitude}, limit {limit} (Q24)"
             raise RefusalError(Reason.INVALID_FRAME, message)
         return fold_layers(self._model, self._base_layers, payload.frame)
 

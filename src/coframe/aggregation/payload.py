@@ -11,18 +11,17 @@ from coframe.aggregation.huffman import decode_section, encode_section
 from coframe.aggregation.networks import embed_probes
 from coframe.aggregation.threads import split_segments
 from coframe.alignment import Rotation
-from coframe.model.layout import LATENT_WIDTH, get_layer_offsets, get_parameter_count, split_layers
+from coframe.model.layout import get_layer_offsets, get_parameter_count, split_layers
 from coframe.model.rounding import Codes, DeltaLayer, compute_codes, get_rounding_grid, split_delta
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 
 _EXACT_VERSION, _COMPACT_VERSION = 1, 2
-_HEADER = struct.Struct("<4s5I40x")  # Magic, version, the three widths, probe count. 64 bytes, to align the arrays.
-_EMBEDDINGS_OFFSET = _HEADER.size + 4 * LATENT_WIDTH**2
-_EMBEDDING_SIZE = 2 * LATENT_WIDTH
+# Magic, version, the three widths, probe count, latent width less the default. 64 bytes, to align the arrays.
+_HEADER = struct.Struct("<4s6I36x")
 
 
 class Payload(NamedTuple):
@@ -34,13 +33,14 @@ class Payload(NamedTuple):
     delta_layers: list[DeltaLayer]  # Views of ``delta``, with their steps.
 
 
-def get_delta_offset(probe_count: int) -> int:
-    return _EMBEDDINGS_OFFSET + probe_count * _EMBEDDING_SIZE
+def get_delta_offset(model: ModelConfig, probe_count: int) -> int:
+    width = model.get_latent_width()
+    return _HEADER.size + 4 * width**2 + 2 * width * probe_count
 
 
 def get_payload_size(model: ModelConfig, recipe: Recipe, probe_count: int = PROBE_COUNT) -> int:
     """Return the size of an exact payload, or the limit on the size of a compact one."""
-    offset = get_delta_offset(probe_count)
+    offset = get_delta_offset(model, probe_count)
     if not recipe.has_compact_delta:
         return offset + 4 * get_parameter_count(model)
     # A Huffman code is no longer than a fixed-width one. Half a bit covers the limit on the length of a codeword.
@@ -49,7 +49,7 @@ def get_payload_size(model: ModelConfig, recipe: Recipe, probe_count: int = PROB
 
 
 def check_payload_size(model: ModelConfig, recipe: Recipe, size: int, probe_count: int = PROBE_COUNT) -> None:
-    offset, limit = get_delta_offset(probe_count), get_payload_size(model, recipe, probe_count)
+    offset, limit = get_delta_offset(model, probe_count), get_payload_size(model, recipe, probe_count)
     if not (offset < size <= limit if recipe.has_compact_delta else size == limit):
         expected = f"{offset + 1} to {limit}" if recipe.has_compact_delta else limit
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {size} bytes, expected {expected}")
@@ -57,17 +57,20 @@ def check_payload_size(model: ModelConfig, recipe: Recipe, size: int, probe_coun
 
 def _encode_header(model: ModelConfig, recipe: Recipe, probe_count: int) -> bytes:
     widths = model.feature_width, model.action_feature_width, model.hidden_width
-    return _HEADER.pack(b"CFPL", _COMPACT_VERSION if recipe.has_compact_delta else _EXACT_VERSION, *widths, probe_count)
+    version = _COMPACT_VERSION if recipe.has_compact_delta else _EXACT_VERSION
+    return _HEADER.pack(b"CFPL", version, *widths, probe_count, model.get_latent_width() - DEFAULT_LATENT_WIDTH)
 
 
 def get_frame(buffer: Bytes) -> Rotation:
-    return np.frombuffer(buffer, "<i4", LATENT_WIDTH**2, _HEADER.size).reshape(LATENT_WIDTH, LATENT_WIDTH)
+    """``buffer`` has a valid header."""
+    width = DEFAULT_LATENT_WIDTH + _HEADER.unpack_from(buffer)[-1]
+    return np.frombuffer(buffer, "<i4", width**2, _HEADER.size).reshape(width, width)
 
 
 def get_probe_embeddings(buffer: Bytes) -> NDArray[np.int16]:
     """``buffer`` has a valid header."""
-    probe_count = _HEADER.unpack_from(buffer)[-1]
-    return np.frombuffer(buffer, "<i2", probe_count * LATENT_WIDTH, _EMBEDDINGS_OFFSET).reshape(-1, LATENT_WIDTH)
+    probe_count, frame = _HEADER.unpack_from(buffer)[-2], get_frame(buffer)
+    return np.frombuffer(buffer, "<i2", probe_count * len(frame), _HEADER.size + frame.nbytes).reshape(-1, len(frame))
 
 
 def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe, probe_count: int = PROBE_COUNT) -> Payload:
@@ -76,7 +79,7 @@ def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe, probe_count
     check_payload_size(model, recipe, len(data), probe_count)
     if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe, probe_count)):
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload header is {header.hex()}, expected {expected.hex()}")
-    body = data[get_delta_offset(probe_count) :]
+    body = data[get_delta_offset(model, probe_count) :]
     delta = _decode_codes(model, recipe, body.data) if recipe.has_compact_delta else body.view("<i4")
     return Payload(get_frame(buffer), get_probe_embeddings(buffer), delta, split_delta(model, recipe, delta))
 
@@ -97,7 +100,7 @@ def build_payload(
         body = np.frombuffer(b"".join(sections), np.uint8)
     else:
         body = np.ascontiguousarray(delta, "<i4").view(np.uint8)
-    offset = get_delta_offset(len(assets.probes))
+    offset = get_delta_offset(model, len(assets.probes))
     buffer = np.empty(offset + len(body), np.uint8).data
     buffer[: _HEADER.size], buffer[offset:] = _encode_header(model, recipe, len(assets.probes)), body.data
     get_frame(buffer)[:] = frame

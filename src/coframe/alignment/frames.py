@@ -7,23 +7,19 @@ from numpy.typing import NDArray
 
 from coframe.alignment import _native
 from coframe.alignment.procrustes import (
-    IDENTITY,
-    ROTATION_BITS,
     Rotation,
     compute_polar_factor,
     derive_matrix,
+    get_identity,
 )
-from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
-from coframe.protocol.model_config import ModelConfig
-
-# 64 products of a weight (below 2**27) and a frame entry (at most 2**28) sum to less than 2**61.
-FRAME_ENTRY_LIMIT = 16 << ROTATION_BITS
+from coframe.model.formats import MASTER_LIMIT, check_shape
+from coframe.model.layout import list_layers, split_layers
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig
 
 
-def generate_frame(seed: bytes) -> Rotation:
+def generate_frame(seed: bytes, width: int = DEFAULT_LATENT_WIDTH) -> Rotation:
     """Return a pseudorandom orthogonal matrix. About half of all seeds give a reflection."""
-    return compute_polar_factor(derive_matrix("latent frame", seed))
+    return compute_polar_factor(derive_matrix("latent frame", seed, width))
 
 
 def list_frame_layers(model: ModelConfig) -> list[int]:
@@ -35,19 +31,20 @@ def fold_layers(
     model: ModelConfig, matrices: Sequence[NDArray[np.int32]], rotation: Rotation
 ) -> list[NDArray[np.int32]]:
     """Return the matrices of the model whose latent is ``z @ rotation``. Unchanged ones are not copied."""
-    folded = list(matrices)
+    folded, width = list(matrices), model.get_latent_width()
+    check_shape("the frame", rotation, (width, width))
     rotation = np.ascontiguousarray(rotation, np.int32)
-    if rotation.tobytes() == IDENTITY.tobytes():
+    if rotation.tobytes() == get_identity(width).tobytes():
         return folded
     for layer in list_layers(model):
         if layer.reads_latent:
             source = np.ascontiguousarray(folded[layer.index], np.int32)
             folded[layer.index] = rotated = source.copy()
-            _native.rotate_vectors(source[:LATENT_WIDTH], rotation, True, MASTER_LIMIT, rotated[:LATENT_WIDTH])
+            _native.rotate_vectors(source[:width], rotation, width, True, MASTER_LIMIT, rotated[:width])
         if layer.writes_latent:
             source = np.ascontiguousarray(folded[layer.index], np.int32)
             folded[layer.index] = rotated = np.empty_like(source)
-            _native.rotate_vectors(source, rotation, False, MASTER_LIMIT, rotated)
+            _native.rotate_vectors(source, rotation, width, False, MASTER_LIMIT, rotated)
     return folded
 
 

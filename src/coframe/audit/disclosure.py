@@ -6,9 +6,8 @@ and sums over a whole batch, and a site caps their number.
 
 from coframe.audit.trace_directory import DisclosureError as DisclosureError
 from coframe.audit.transcript import AuditBounds
-from coframe.model.layout import LATENT_WIDTH
 from coframe.protocol.encoding import Count, Message
-from coframe.protocol.model_config import Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, Recipe
 
 
 class DisclosureLimits(Message, frozen=True):
@@ -27,7 +26,7 @@ def describe_disclosure(bounds: AuditBounds) -> dict[str, int]:
     return {
         "example_cells": 0,
         "gradient_cells_per_step": bounds.history_cell_count,
-        "moments": bounds.moment_count + bounds.covariance_strip_count * (LATENT_WIDTH + 1),
+        "moments": bounds.moment_count + bounds.covariance_strip_count * (DEFAULT_LATENT_WIDTH + 1),
         "weight_strips": bounds.weight_strip_count,
         "answer_bytes": sum(bounds.answer_sizes),
     }

@@ -13,8 +13,6 @@ from numpy.typing import NDArray
 from coframe.model.formats import MASTER_BITS, Int32Array, check_shape
 from coframe.protocol.model_config import Activation, ModelConfig
 
-LATENT_WIDTH = 64
-
 Part = Literal["encoder", "predictor", "decoder"]
 
 # The output layers start small, so that latents are near unit variance and the first prediction is "no change".
@@ -27,8 +25,8 @@ _Scalar = TypeVar("_Scalar", bound=np.generic)
 class Layer:
     """One affine map, stored as a matrix [inputs + 1, outputs] whose last row is the bias.
 
-    In the frame z @ R, a matrix W that `writes_latent` becomes W @ R. If it `reads_latent`, its first LATENT_WIDTH
-    rows become R.T @ those rows.
+    In the frame z @ R, a matrix W that `writes_latent` becomes W @ R. If it `reads_latent`, its rows for the
+    latent, which come first, become R.T @ those rows.
     """
 
     index: int
@@ -58,13 +56,13 @@ class Layer:
 @cache
 def list_layers(model: ModelConfig, part: Part | None = None) -> tuple[Layer, ...]:
     """Return the layers of `part`, or else those of the encoder, the predictor and the decoder, if there is one."""
-    architecture = model.get_architecture()
+    architecture, latent_width = model.get_architecture(), model.get_latent_width()
     predictor_widths = [architecture.predictor_width or model.hidden_width] * architecture.predictor_depth
     decoder_widths = [architecture.decoder_width or model.hidden_width] * architecture.decoder_depth
     widths: dict[Part, list[int]] = {
-        "encoder": [model.feature_width, *[model.hidden_width] * architecture.encoder_depth, LATENT_WIDTH],
-        "predictor": [LATENT_WIDTH + model.action_feature_width, *predictor_widths, LATENT_WIDTH],
-        "decoder": [LATENT_WIDTH, *decoder_widths, model.feature_width] if model.has_decoder else [],
+        "encoder": [model.feature_width, *[model.hidden_width] * architecture.encoder_depth, latent_width],
+        "predictor": [latent_width + model.action_feature_width, *predictor_widths, latent_width],
+        "decoder": [latent_width, *decoder_widths, model.feature_width] if model.has_decoder else [],
     }
     layers: list[Layer] = []
     for name, part_widths in widths.items():

@@ -13,7 +13,7 @@ from coframe.model.kernels import (
     allocate_layer_scratch,
     allocate_packed_output,
 )
-from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
+from coframe.model.layout import Layer, Part, get_layer_shapes, list_layers, split_layers
 from coframe.model.program import Instruction, Opcode, Program
 from coframe.model.rounding import Codes, DeltaLayer
 from coframe.protocol.errors import CoframeError
@@ -76,24 +76,24 @@ class Network:
         self._sources, self._packed_layers = [], {}
 
     def encode(self, features: Int16Array) -> Int16Array:
-        """Map frame features [..., feature] to latents [..., 64]."""
+        """Map frame features [..., feature] to latents [..., latent]."""
         check_shape("features", features, (*features.shape[:-1], self.model.feature_width))
         return self._run_layers("encoder", features)
 
     def predict(self, latents: Int16Array, actions: Int16Array) -> Int16Array:
-        """Map latents [..., 64] and action features [..., action feature] to the next latents."""
-        check_shape("latents", latents, (*latents.shape[:-1], LATENT_WIDTH))
+        """Map latents [..., latent] and action features [..., action feature] to the next latents."""
+        check_shape("latents", latents, (*latents.shape[:-1], self.model.get_latent_width()))
         check_shape("actions", actions, (*latents.shape[:-1], self.model.action_feature_width))
         return self._run_layers("predictor", latents, actions)
 
     def decode(self, latents: Int16Array) -> Int16Array:
-        """Map latents [..., 64] to frame features [..., feature].
+        """Map latents [..., latent] to frame features [..., feature].
 
         The predicted change of the features is decode(predicted latent) - decode(current latent).
         """
         if not self.model.has_decoder:
             raise CoframeError("the model has no decoder, expected 'reconstruction' in its loss_terms")
-        check_shape("latents", latents, (*latents.shape[:-1], LATENT_WIDTH))
+        check_shape("latents", latents, (*latents.shape[:-1], self.model.get_latent_width()))
         return self._run_layers("decoder", latents)
 
     def _split_weights(self, weights: Weights) -> list[Int32Array]:

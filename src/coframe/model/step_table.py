@@ -32,7 +32,7 @@ from coframe.model.expressions import (
     list_cells,
 )
 from coframe.model.formats import ACTIVATION_BITS, BIAS_INPUT, WEIGHT_BITS, Int32Array
-from coframe.model.layout import LATENT_WIDTH, Layer, list_layers
+from coframe.model.layout import Layer, list_layers
 from coframe.protocol.model_config import ModelConfig
 
 BATCH_SIZE = 64
@@ -134,11 +134,12 @@ def _list_tensors(model: ModelConfig) -> dict[str, TensorSpec]:
             add_tensors(f"hidden{layer.index}", layer.output_width, _ROW_COUNTS[layer.part], *names)
     encoder, predictor, last = _get_output_indices(model)
     covariance = ["covariance"] if "whitening" in model.get_architecture().loss_terms else []
+    latent_width = model.get_latent_width()
     latent_names = f"forward{encoder}", "latent", *covariance, f"gradient{encoder}"
-    add_tensors("latent", LATENT_WIDTH, 2 * BATCH_SIZE, *latent_names)
-    add_tensors("latent", LATENT_WIDTH, BATCH_SIZE, f"forward{predictor}", f"gradient{predictor}", f"backward{encoder}")
+    add_tensors("latent", latent_width, 2 * BATCH_SIZE, *latent_names)
+    add_tensors("latent", latent_width, BATCH_SIZE, f"forward{predictor}", f"gradient{predictor}", f"backward{encoder}")
     if model.has_decoder:
-        add_tensors("latent", LATENT_WIDTH, 2 * BATCH_SIZE, "decoder_input", f"backward{predictor}")
+        add_tensors("latent", latent_width, 2 * BATCH_SIZE, "decoder_input", f"backward{predictor}")
         add_tensors("frame", model.feature_width, 2 * BATCH_SIZE, f"forward{last}", f"gradient{last}")
     return tensors
 

@@ -10,7 +10,7 @@ from safetensors import SafetensorError, safe_open
 
 from coframe.model.export import ENCODER_EXPORT_FORMAT, EXPORT_FORMAT, MEAN_TENSOR_NAME, fold_frame_offset
 from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, Int16Array, ShapeError, check_shape
-from coframe.model.layout import LATENT_WIDTH, Part
+from coframe.model.layout import Part
 from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.releases import UPGRADE_ADVICE
@@ -64,17 +64,18 @@ def _count_layers(tensors: Mapping[str, Float32Array], part: Part) -> int:
     return sum(name.startswith(part) and name.endswith(".bias") for name in tensors)
 
 
-def _convert_latents(latents: ArrayLike) -> Float32Array:
+def _convert_latents(latents: ArrayLike, width: int) -> Float32Array:
     values = _convert_array("latents", latents, np.float32)
-    check_shape("latents", values, (*values.shape[:-1], LATENT_WIDTH))
+    check_shape("latents", values, (*values.shape[:-1], width))
     return values
 
 
 class WorldModel:
-    """An encoder from camera frames to latents of width 64, a predictor of the next latent, and a decoder."""
+    """An encoder from camera frames to latents, a predictor of the next latent, and a decoder."""
 
     def __init__(self, tensors: Mapping[str, Float32Array], metadata: Mapping[str, str]) -> None:
         self.tensors, self.metadata = tensors, metadata
+        self._latent_width = len(tensors[f"encoder.{_count_layers(tensors, 'encoder') - 1}.bias"])
         has_encoder = "stem.encoder.model" in tensors
         self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
         # Rounding errors grow with the depth and the weights, so only the integer model's own rounding keeps the
@@ -149,7 +150,7 @@ class WorldModel:
         return WorldModel(fold_frame_offset(self.tensors, offset), {**self.metadata, "frames": "centered"})
 
     def encode_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
-        """Map RGB frames [..., height, width, 3] of any size to latents [..., 64].
+        """Map RGB frames [..., height, width, 3] of any size to latents [..., latent].
 
         With several cameras, `frames` is a list of such arrays. `states` [..., state] are in the logs' units.
         """
@@ -162,12 +163,12 @@ class WorldModel:
         return self._run_layers("encoder", values)
 
     def decode_latents(self, latents: ArrayLike) -> Float32Array:
-        """Map latents [..., 64] to estimates of the stem's features [..., feature]."""
-        return self._run_layers("decoder", _convert_latents(latents))
+        """Map latents [..., latent] to estimates of the stem's features [..., feature]."""
+        return self._run_layers("decoder", _convert_latents(latents, self._latent_width))
 
     def predict_step(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
-        """Map latents [..., 64] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
-        current = _convert_latents(latents)
+        """Map [..., latent] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
+        current = _convert_latents(latents, self._latent_width)
         features = self._project_vectors("action", _convert_array("actions", actions))
         features = self._round_values(features, _FEATURE_LIMIT)
         shape = _broadcast_axes("latents and actions", current.shape[:-1], features.shape[:-1])
@@ -176,7 +177,7 @@ class WorldModel:
         return (current + increments).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
 
     def predict_rollout(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
-        """Apply actions [..., step, action] in turn. Return the latents [..., step, 64] after each."""
+        """Apply actions [..., step, action] in turn. Return the latents [..., step, latent] after each."""
         sequence = _convert_array("actions", actions)
         if sequence.ndim < 2 or sequence.shape[-2] == 0:
             raise ShapeError(f"actions have shape {sequence.shape}, expected (..., steps, {self.action_width})")

@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import MAX_INTEGER, Count, Digest, Message, PositiveCount
 from coframe.protocol.members import Affiliation, MemberName
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, MAX_LATENT_WIDTH
 from coframe.protocol.site_shares import SiteShares
 
 Q16_ONE = 1 << 16
@@ -169,7 +170,8 @@ class FrameChange(Message, frozen=True):
 
     cosine: SignedQ16  # Mean cosine of its angles.
     residual: Count  # Q16; the part of the change that no rotation explains.
-    matrix: Annotated[bytes, msgspec.Meta(min_length=8192, max_length=8192)]  # 64 x 64 little-endian int16, Q14.
+    # Square, of the latent's width: little-endian int16, Q14.
+    matrix: Annotated[bytes, msgspec.Meta(min_length=2 * DEFAULT_LATENT_WIDTH**2, max_length=2 * MAX_LATENT_WIDTH**2)]
 
     @property
     def degrees(self) -> float:

@@ -10,6 +10,7 @@ from coframe.protocol.encoding import Count, HashedMessage, Message, PositiveCou
 FEATURE_WIDTH_MULTIPLE = 16
 HIDDEN_WIDTH_MULTIPLE = 64  # Of every layer's output width, and so of `feature_width` if there is a decoder.
 MAX_WIDTH = 8192
+DEFAULT_LATENT_WIDTH, MAX_LATENT_WIDTH = 64, 256
 MAX_DEPTH = 8
 MAX_LOCAL_STEPS = 10_000
 MAX_STEP_SIZE = 1 << 17
@@ -67,18 +68,28 @@ VERSION_1_ARCHITECTURE = Architecture(
 
 
 class ModelConfig(Message, frozen=True):
-    """The network that a pool trains. The latent width is always 64."""
+    """The network that a pool trains."""
 
     feature_width: PositiveCount
     action_feature_width: PositiveCount
     hidden_width: PositiveCount
     architecture: Architecture | UnsetType = UNSET  # Absent in format version 1.
+    latent_width: PositiveCount | UnsetType = UNSET  # From format version 5 on.
 
     def __post_init__(self) -> None:
         feature_multiple = HIDDEN_WIDTH_MULTIPLE if self.has_decoder else FEATURE_WIDTH_MULTIPLE
         _check_range("feature_width", self.feature_width, feature_multiple, MAX_WIDTH)
         _check_range("action_feature_width", self.action_feature_width, FEATURE_WIDTH_MULTIPLE, MAX_WIDTH)
         _check_range("hidden_width", self.hidden_width, HIDDEN_WIDTH_MULTIPLE, MAX_WIDTH)
+        _check_range("latent_width", width := self.get_latent_width(), HIDDEN_WIDTH_MULTIPLE, MAX_LATENT_WIDTH)
+        if width != DEFAULT_LATENT_WIDTH and self.architecture and "whitening" in self.architecture.loss_terms:
+            raise ValueError(
+                f"latent_width is {width}, expected {DEFAULT_LATENT_WIDTH} with the loss term 'whitening', because a "
+                "batch has too few latents for a wider covariance"
+            )
+
+    def get_latent_width(self) -> int:
+        return self.latent_width or DEFAULT_LATENT_WIDTH
 
     def get_architecture(self) -> Architecture:
         return VERSION_1_ARCHITECTURE if self.architecture is UNSET else self.architecture

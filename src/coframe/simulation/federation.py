@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -14,7 +14,7 @@ from coframe.aggregation.assets import decode_assets, decode_withheld_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.alignment import IDENTITY, Rotation, fold_rotation
+from coframe.alignment import Rotation, fold_rotation, get_identity
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import get_round_format
 from coframe.formats.loading import create_round_context
@@ -44,12 +44,15 @@ class TrainingSite:
     """A site that trains correctly on ``source``. Its audit would pass, so none is run."""
 
     source: TransitionSource
-    frame: Rotation = field(default_factory=lambda: IDENTITY)
+    frame: Rotation | None = None  # None is the base frame.
     thread_count: int = 1
+
+    def get_frame(self, context: RoundContext) -> Rotation:
+        return get_identity(context.config.model.get_latent_width()) if self.frame is None else self.frame
 
     def prepare_training(self, context: RoundContext, seed: bytes) -> tuple[NDArray[np.int32], Transitions]:
         """Return the starting weights and the batches."""
-        start_weights = fold_rotation(context.config.model, context.base_weights, self.frame)
+        start_weights = fold_rotation(context.config.model, context.base_weights, self.get_frame(context))
         return start_weights, self.source.sample_transitions(context.config.recipe.local_steps * BATCH_SIZE, seed)
 
     def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
@@ -57,7 +60,7 @@ class TrainingSite:
         start_weights, transitions = self.prepare_training(context, seed)
         delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
         delta -= start_weights
-        payload = context.rules.build_payload(config, context.assets, self.frame, start_weights, delta)
+        payload = context.rules.build_payload(config, context.assets, self.get_frame(context), start_weights, delta)
         vote = self.cast_vote(context)
         return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed), approves_base=vote)
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment.frames import fold_rotation
-from coframe.alignment.procrustes import IDENTITY
+from coframe.alignment.procrustes import get_identity
 from coframe.audit.commitment import TrainedDelta, estimate_training_memory, train_and_commit
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
@@ -66,7 +66,7 @@ class Contributor:
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         self._memory_traces.clear()
-        frame, start_weights = IDENTITY, job.base_weights
+        frame, start_weights = get_identity(job.config.model.get_latent_width()), job.base_weights
         if self.frame is not None:
             frame, start_weights = self.frame, fold_rotation(job.config.model, job.base_weights, self.frame)
         trained = self.train_delta(job, start_weights)

@@ -26,7 +26,7 @@ DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
 DEFAULT_MIN_TRANSITION_COUNT = 128_000
 _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 # The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
-_MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH = 4, 3072, 1024
+_MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH, _MAX_LATENT_WIDTH = 4, 3072, 1024, 64
 
 Limit = TypeVar("Limit", bound=int)
 
@@ -150,6 +150,7 @@ def _check_network(model: ModelConfig) -> None:
         ("predictor_width", network.predictor_width or 0, _MAX_HIDDEN_WIDTH),
         ("decoder_width", network.decoder_width or 0, _MAX_HIDDEN_WIDTH),
         ("feature_width", model.feature_width, _MAX_FEATURE_WIDTH),
+        ("latent_width", model.get_latent_width(), _MAX_LATENT_WIDTH),
     ):
         if value > limit:
             raise DisclosureError(

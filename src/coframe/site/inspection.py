@@ -19,7 +19,7 @@ from coframe.datasets import LogError, LogSource
 from coframe.datasets.episode_keys import compute_prefix_key
 from coframe.formats import get_round_format
 from coframe.model.frame_encoder import EncoderError
-from coframe.model.layout import LATENT_WIDTH, get_parameter_count
+from coframe.model.layout import get_parameter_count
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.api import DeltaReader, RoundStatus
@@ -141,8 +141,9 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     parameter_count = get_parameter_count(config.model)
     rules = get_round_format(config.version).combining
     probe_count = rules.get_probe_count(config.model)
-    frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * probe_count * LATENT_WIDTH
-    header_bytes = get_delta_offset(probe_count) - frame_bytes - embedding_bytes
+    latent_width = config.model.get_latent_width()
+    frame_bytes, embedding_bytes = 4 * latent_width**2, 2 * probe_count * latent_width
+    header_bytes = get_delta_offset(config.model, probe_count) - frame_bytes - embedding_bytes
     answer_contents = (
         "Gradient histories of sampled weights, each summed over a batch, and digests.",
         "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
@@ -155,7 +156,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         DisclosedItem("payload: embeddings", embedding_bytes, f"Latents of the pool's {probe_count} public probes."),
         DisclosedItem(
             "payload: delta",
-            rules.get_payload_size(config.model, config.recipe) - get_delta_offset(probe_count),
+            rules.get_payload_size(config.model, config.recipe) - get_delta_offset(config.model, probe_count),
             f"The change of {parameter_count:,} weights over {config.recipe.local_steps} steps on the site's logs.",
         ),
         *(

@@ -52,7 +52,9 @@ class AuditedSite(TrainingSite):
                 directory,
                 self.thread_count,
             )
-            payload = context.rules.build_payload(config, context.assets, self.frame, start_weights, trained.delta)
+            payload = context.rules.build_payload(
+                config, context.assets, self.get_frame(context), start_weights, trained.delta
+            )
             if self.tamper is not None:
                 self.tamper(payload)
             commitment = Commitment(

@@ -94,15 +94,15 @@ def select_canaries(episodes: Episodes) -> tuple[bytes, ...]:
     return features.astype("<i2").tobytes(), features.astype("<i4").tobytes()
 
 
-def create_contributor(profile: SiteProfile, episodes: Episodes, thread_count: int) -> Contributor:
+def create_contributor(profile: SiteProfile, episodes: Episodes, latent_width: int, thread_count: int) -> Contributor:
     source = EpisodeSource(episodes)
     seed = derive_bytes("simulated frame", str(profile.data_seed).encode())
     strength = 1.0 if profile.strength is None else profile.strength
     match profile.behavior:
         case Behavior.ROTATED_FRAME:
-            return Contributor(source, generate_frame(seed), thread_count)
+            return Contributor(source, generate_frame(seed, latent_width), thread_count)
         case Behavior.SHEARED_FRAME:
-            return AttackingContributor(source, generate_sheared_frame(seed, strength), thread_count)
+            return AttackingContributor(source, generate_sheared_frame(seed, strength, latent_width), thread_count)
         case Behavior.POISONED_DATA:
             return AttackingContributor(PoisonedSource(source, strength), None, thread_count)
         case Behavior.CONSTANT_DATA:

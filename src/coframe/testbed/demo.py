@@ -105,9 +105,9 @@ def _run_plain_average(workload: Workload, bundle: Bundle, on_stage: StageCallba
     sites = []
     for profile in draw_population(workload):
         if profile.behavior not in FORGERS:
-            contributor = create_contributor(profile, generate_site_episodes(profile, federation.assets), 1)
-            source, frame = contributor.source, contributor.frame
-            sites.append(TrainingSite(source) if frame is None else TrainingSite(source, frame))
+            episodes = generate_site_episodes(profile, federation.assets)
+            contributor = create_contributor(profile, episodes, config.model.get_latent_width(), 1)
+            sites.append(TrainingSite(contributor.source, contributor.frame))
     held_out, ratios = generate_held_out_episodes(federation.assets.stem), []
     for index in range(workload.run.round_count):
         federation.run_round(sites)

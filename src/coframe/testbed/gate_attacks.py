@@ -7,23 +7,24 @@ import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.payload import get_probe_embeddings
-from coframe.alignment.frames import FRAME_ENTRY_LIMIT
-from coframe.alignment.procrustes import IDENTITY, Rotation, derive_matrix
+from coframe.alignment.procrustes import Rotation, derive_matrix, get_frame_entry_limit, get_identity
 from coframe.model.data import EpisodeSource, Transitions, TransitionSource, create_generator
 from coframe.model.formats import Int32Array
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH
 from coframe.protocol.pool_config import PoolConfig
 
 _STEERED_DECAY_FACTOR = 5
 
 
-def generate_sheared_frame(seed: bytes, strength: float = 1.0) -> Rotation:
+def generate_sheared_frame(seed: bytes, strength: float = 1.0, width: int = DEFAULT_LATENT_WIDTH) -> Rotation:
     """Return a unit upper-triangular frame whose other entries are uniform within ``8 * strength``."""
-    shear = np.triu(derive_matrix("sheared frame", seed), 1) * (strength * 8 * 2**9)
-    frame: Rotation = (IDENTITY + shear).clip(-FRAME_ENTRY_LIMIT, FRAME_ENTRY_LIMIT).astype(np.int32)
+    shear = np.triu(derive_matrix("sheared frame", seed, width), 1) * (strength * 8 * 2**9)
+    limit = get_frame_entry_limit(width)
+    frame: Rotation = (get_identity(width) + shear).clip(-limit, limit).astype(np.int32)
     return frame
 
 

@@ -122,7 +122,7 @@ class SiteWorker:
         credentials = Credentials(
             administrator.identity, profile.name, derive_site_key(administrator.key, profile.name)
         )
-        contributor = create_contributor(profile, episodes, self._spec.thread_count)
+        contributor = create_contributor(profile, episodes, assets.genesis_embeddings.shape[1], self._spec.thread_count)
         contributor.trace_memory_budget = self._spec.trace_memory_budget
         return SiteClient(Path(self._spec.site_directory, profile.name), credentials, contributor, options)
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.model.data import Transitions, create_generator
 from coframe.model.formats import ACTIVATION_BITS, BIAS_INPUT, LEAK_SHIFT, MASTER_BITS, STEM_LIMIT, Int32Array
-from coframe.model.layout import LATENT_WIDTH, Part, list_layers, split_layers
+from coframe.model.layout import Part, list_layers, split_layers
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.reference import WEIGHT_GRADIENT_SHIFT
 from coframe.model.step_table import BATCH_SIZE
@@ -49,9 +49,9 @@ class Backpropagation:
         through_current, through_prediction = np.split(self._run_backward(layers, "decoder", errors), 2)
         through_prediction += prediction - target
         through_predictor = self._run_backward(layers, "predictor", through_prediction)
-        through_current += through_prediction + through_predictor[:, :LATENT_WIDTH]
+        through_current += through_prediction + through_predictor[:, : current.shape[1]]
         through_encoder = self._run_backward(layers, "encoder", np.vstack([through_current, target - prediction]))
-        return _Gradients(layers, [through_encoder - errors, through_predictor[:, LATENT_WIDTH:]])
+        return _Gradients(layers, [through_encoder - errors, through_predictor[:, current.shape[1] :]])
 
     def _run_forward(self, matrices: list[Floats], part: Part, values: Floats) -> Floats:
         for layer in list_layers(self._model, part):

@@ -1,22 +1,23 @@
-/* Exact products with 64-column matrices, and the Newton-Schulz polar iteration. */
+/* Exact products with matrices of a latent's width, and the Newton-Schulz polar iteration. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
 #include "dispatch.h"
 
-enum { WIDTH = 64, CELL_COUNT = WIDTH * WIDTH, ROTATION_BITS = 24 };
+/* A width is a multiple of BLOCK_WIDTH. */
+enum { BLOCK_WIDTH = 64, MAX_WIDTH = 256, ROTATION_BITS = 24, SHORT_PRODUCT_COUNT = 1 << 19 };
 
-typedef void RowProduct(const int32_t *left, const int32_t *right, int64_t *product, size_t row_count, size_t inner_count);
+typedef void RowProduct(const int32_t *left, const int32_t *right, int64_t *product, size_t row_count, size_t inner_count, size_t width);
 
 static void multiply_rows_portable(const int32_t *restrict left, const int32_t *restrict right, int64_t *restrict product,
-                                   size_t row_count, size_t inner_count) {
+                                   size_t row_count, size_t inner_count, size_t width) {
     for (size_t row = 0; row < row_count; row++) {
-        int64_t sums[WIDTH] = {0};
+        int64_t sums[MAX_WIDTH] = {0};
         for (size_t inner = 0; inner < inner_count; inner++) {
             int32_t factor = left[row * inner_count + inner];
-            for (int column = 0; column < WIDTH; column++) sums[column] += (int64_t)factor * right[inner * WIDTH + column];
+            for (size_t column = 0; column < width; column++) sums[column] += (int64_t)factor * right[inner * width + column];
         }
-        memcpy(product + row * WIDTH, sums, sizeof sums);
+        memcpy(product + row * width, sums, width * sizeof *sums);
     }
 }
 
@@ -40,103 +41,132 @@ static RowProduct *multiply_rows = multiply_rows_portable;
 #include "product_tiles.h"
 #endif
 
-/* Rotate vectors of WIDTH values, rounding half up and clamping to limit. Value k of vector i is at i * WIDTH + k, or
+/* An operand and a product, each of width * width cells. They are too large for a thread's stack. */
+typedef struct {
+    size_t width;
+    int64_t *product;
+    int32_t *operand;
+} Workspace;
+
+/* Rotate vectors of width values, rounding half up and clamping to limit. Value k of vector i is at i * width + k, or
  * if is_transposed at k * count + i. */
 CPU_CLONES static void rotate_values(const int32_t *restrict values, const int32_t *restrict rotation, int32_t *restrict rotated,
-                                     size_t count, int is_transposed, int32_t limit) {
-    for (size_t start = 0; start < count; start += WIDTH) {
-        size_t length = count - start < WIDTH ? count - start : WIDTH;
-        int32_t tile[CELL_COUNT];
-        int64_t product[CELL_COUNT];
-        for (size_t index = 0; is_transposed && index < WIDTH; index++)
-            for (size_t vector = 0; vector < length; vector++) tile[vector * WIDTH + index] = values[index * count + start + vector];
-        multiply_rows(is_transposed ? tile : values + start * WIDTH, rotation, product, length, WIDTH);
-        int32_t *target = is_transposed ? tile : rotated + start * WIDTH;
-        for (size_t index = 0; index < length * WIDTH; index++) target[index] = clamp_magnitude(shift_right(product[index], ROTATION_BITS), limit);
-        for (size_t index = 0; is_transposed && index < WIDTH; index++)
-            for (size_t vector = 0; vector < length; vector++) rotated[index * count + start + vector] = tile[vector * WIDTH + index];
+                                     size_t count, int is_transposed, int32_t limit, Workspace space) {
+    size_t width = space.width;
+    int32_t *tile = space.operand;
+    for (size_t start = 0; start < count; start += BLOCK_WIDTH) {
+        size_t length = count - start < BLOCK_WIDTH ? count - start : BLOCK_WIDTH;
+        for (size_t index = 0; is_transposed && index < width; index++)
+            for (size_t vector = 0; vector < length; vector++) tile[vector * width + index] = values[index * count + start + vector];
+        multiply_rows(is_transposed ? tile : values + start * width, rotation, space.product, length, width, width);
+        int32_t *target = is_transposed ? tile : rotated + start * width;
+        for (size_t index = 0; index < length * width; index++) target[index] = clamp_magnitude(shift_right(space.product[index], ROTATION_BITS), limit);
+        for (size_t index = 0; is_transposed && index < width; index++)
+            for (size_t vector = 0; vector < length; vector++) rotated[index * count + start + vector] = tile[vector * width + index];
     }
 }
 
+/* Set the product to M^T M - I in Q48. */
+static inline __attribute__((always_inline)) void subtract_identity_from_gram(const int32_t *matrix, Workspace space) {
+    size_t width = space.width;
+    for (size_t row = 0; row < width; row++)
+        for (size_t column = 0; column < width; column++) space.operand[row * width + column] = matrix[column * width + row];
+    multiply_rows(space.operand, matrix, space.product, width, width, width);
+    for (size_t index = 0; index < width; index++) space.product[index * (width + 1)] -= (int64_t)1 << 2 * ROTATION_BITS;
+}
+
 /* X += X (I - X^T X) / 2**damping_shift. With a spectral norm below 2, every sum is below 2**52. */
-CPU_CLONES static void apply_newton_schulz_step(int32_t *estimate, int damping_shift) {
-    int32_t operand[CELL_COUNT];
-    int64_t product[CELL_COUNT];
-    for (int row = 0; row < WIDTH; row++)
-        for (int column = 0; column < WIDTH; column++) operand[row * WIDTH + column] = estimate[column * WIDTH + row];
-    multiply_rows(operand, estimate, product, WIDTH, WIDTH);
-    for (int index = 0; index < WIDTH; index++) product[index * (WIDTH + 1)] -= (int64_t)1 << 2 * ROTATION_BITS;
-    for (int index = 0; index < CELL_COUNT; index++) operand[index] = shift_right(-product[index], ROTATION_BITS + damping_shift);
-    multiply_rows(estimate, operand, product, WIDTH, WIDTH);
-    for (int index = 0; index < CELL_COUNT; index++) estimate[index] += shift_right(product[index], ROTATION_BITS);
+CPU_CLONES static void apply_newton_schulz_step(int32_t *estimate, int damping_shift, Workspace space) {
+    size_t width = space.width;
+    subtract_identity_from_gram(estimate, space);
+    for (size_t index = 0; index < width * width; index++) space.operand[index] = shift_right(-space.product[index], ROTATION_BITS + damping_shift);
+    multiply_rows(estimate, space.operand, space.product, width, width, width);
+    for (size_t index = 0; index < width * width; index++) estimate[index] += shift_right(space.product[index], ROTATION_BITS);
+}
+
+static int check_width(Py_ssize_t width) {
+    if (width > 0 && width <= MAX_WIDTH && width % BLOCK_WIDTH == 0) return 1;
+    PyErr_Format(PyExc_ValueError, "width is %zd, expected a multiple of %d up to %d", width, BLOCK_WIDTH, MAX_WIDTH);
+    return 0;
+}
+
+/* The product is NULL, with an exception, unless matrix is square. The caller frees the product, which frees both. */
+static Workspace allocate_workspace(const Py_buffer *matrix, Py_ssize_t width) {
+    Workspace space = {width, NULL, NULL};
+    if (!check_width(width)) return space;
+    if (matrix->len != 4 * width * width)
+        PyErr_Format(PyExc_ValueError, "matrix has %zd bytes, expected %zd", matrix->len, 4 * width * width);
+    else if ((space.product = PyMem_Malloc(12 * width * width))) space.operand = (int32_t *)(space.product + width * width);
+    else PyErr_NoMemory();
+    return space;
 }
 
 static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
     Py_buffer left, right, product;
-    if (!PyArg_ParseTuple(arguments, "y*y*w*", &left, &right, &product)) return NULL;
-    size_t inner_count = right.len / (4 * WIDTH), row_count = product.len / (8 * WIDTH);
-    int is_valid = right.len % (4 * WIDTH) == 0 && product.len % (8 * WIDTH) == 0 && (size_t)left.len == 4 * row_count * inner_count;
-    if (is_valid) {
-        WITHOUT_GIL_IF(row_count * inner_count > 2 * CELL_COUNT, multiply_rows(left.buf, right.buf, product.buf, row_count, inner_count));
-    } else {
-        PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a 64-column product", left.len, right.len, product.len);
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(arguments, "y*y*w*n", &left, &right, &product, &width)) return NULL;
+    if (check_width(width)) {
+        size_t inner_count = right.len / (4 * width), row_count = product.len / (8 * width);
+        if (right.len % (4 * width) || product.len % (8 * width) || (size_t)left.len != 4 * row_count * inner_count)
+            PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a %zd-column product", left.len, right.len, product.len, width);
+        else
+            WITHOUT_GIL_IF(row_count * inner_count * width > SHORT_PRODUCT_COUNT, multiply_rows(left.buf, right.buf, product.buf, row_count, inner_count, width));
     }
     PyBuffer_Release(&left);
     PyBuffer_Release(&right);
     PyBuffer_Release(&product);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *measure_orthogonality_error(PyObject *module, PyObject *arguments) {
-    Py_buffer buffer;
-    if (!PyArg_ParseTuple(arguments, "y*", &buffer)) return NULL;
-    int32_t matrix[CELL_COUNT], transposed[CELL_COUNT];
-    int64_t product[CELL_COUNT], maximum = 0;
-    Py_ssize_t size = buffer.len;
-    if (size == sizeof matrix) memcpy(matrix, buffer.buf, size);
-    PyBuffer_Release(&buffer);
-    if (size != sizeof matrix) return PyErr_Format(PyExc_ValueError, "matrix has %zd bytes, expected %zu", size, sizeof matrix);
-    for (int index = 0; index < CELL_COUNT; index++) transposed[index] = matrix[index % WIDTH * WIDTH + index / WIDTH];
-    multiply_rows(transposed, matrix, product, WIDTH, WIDTH);
-    for (int index = 0; index < CELL_COUNT; index++) {
-        int64_t error = llabs(shift_right(product[index], ROTATION_BITS) - (index % (WIDTH + 1) ? 0 : 1 << ROTATION_BITS));
-        maximum = error > maximum ? error : maximum;
+    Py_buffer matrix;
+    Py_ssize_t width;
+    int64_t maximum = 0;
+    if (!PyArg_ParseTuple(arguments, "y*n", &matrix, &width)) return NULL;
+    Workspace space = allocate_workspace(&matrix, width);
+    if (space.product) {
+        WITHOUT_GIL_IF(width * width * width > SHORT_PRODUCT_COUNT, subtract_identity_from_gram(matrix.buf, space));
+        for (Py_ssize_t index = 0; index < width * width; index++) {
+            int64_t error = llabs(shift_right(space.product[index], ROTATION_BITS));
+            maximum = error > maximum ? error : maximum;
+        }
     }
-    return PyLong_FromLongLong(maximum);
+    PyMem_Free(space.product);
+    PyBuffer_Release(&matrix);
+    return PyErr_Occurred() ? NULL : PyLong_FromLongLong(maximum);
 }
 
 static PyObject *rotate_vectors(PyObject *module, PyObject *arguments) {
     Py_buffer values, rotation, rotated;
+    Py_ssize_t width;
     int is_transposed, limit;
-    if (!PyArg_ParseTuple(arguments, "y*y*piw*", &values, &rotation, &is_transposed, &limit, &rotated)) return NULL;
-    int is_valid = values.len % (4 * WIDTH) == 0 && rotation.len == 4 * CELL_COUNT && rotated.len == values.len;
-    if (is_valid) {
-        Py_BEGIN_ALLOW_THREADS
-        rotate_values(values.buf, rotation.buf, rotated.buf, values.len / (4 * WIDTH), is_transposed, limit);
-        Py_END_ALLOW_THREADS
-    } else {
-        PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a rotation of 64-vectors", values.len, rotation.len, rotated.len);
-    }
+    if (!PyArg_ParseTuple(arguments, "y*y*npiw*", &values, &rotation, &width, &is_transposed, &limit, &rotated)) return NULL;
+    Workspace space = allocate_workspace(&rotation, width);
+    if (space.product && (values.len % (4 * width) || rotated.len != values.len))
+        PyErr_Format(PyExc_ValueError, "buffers of %zd and %zd bytes do not hold equally many %zd-vectors", values.len, rotated.len, width);
+    else if (space.product)
+        WITHOUT_GIL_IF(1, rotate_values(values.buf, rotation.buf, rotated.buf, values.len / (4 * width), is_transposed, limit, space));
+    PyMem_Free(space.product);
     PyBuffer_Release(&values);
     PyBuffer_Release(&rotation);
     PyBuffer_Release(&rotated);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
     Py_buffer estimate;
+    Py_ssize_t width;
     int doubling_count, refinement_count;
-    if (!PyArg_ParseTuple(arguments, "w*ii", &estimate, &doubling_count, &refinement_count)) return NULL;
-    int is_valid = estimate.len == 4 * CELL_COUNT;
-    if (is_valid) {
+    if (!PyArg_ParseTuple(arguments, "w*nii", &estimate, &width, &doubling_count, &refinement_count)) return NULL;
+    Workspace space = allocate_workspace(&estimate, width);
+    if (space.product) {
         Py_BEGIN_ALLOW_THREADS
-        for (int step = 0; step < doubling_count + refinement_count; step++) apply_newton_schulz_step(estimate.buf, step >= doubling_count);
+        for (int step = 0; step < doubling_count + refinement_count; step++) apply_newton_schulz_step(estimate.buf, step >= doubling_count, space);
         Py_END_ALLOW_THREADS
-    } else {
-        PyErr_Format(PyExc_ValueError, "estimate has %zd bytes, expected %d", estimate.len, 4 * CELL_COUNT);
     }
+    PyMem_Free(space.product);
     PyBuffer_Release(&estimate);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyMethodDef methods[] = {

@@ -28,10 +28,10 @@ from coframe.formats.version1.layout import (
     get_steps,
 )
 from coframe.model.formats import BIAS_INPUT, Int32Array, Int64Array
-from coframe.model.layout import LATENT_WIDTH, get_layer_shapes
+from coframe.model.layout import get_layer_shapes
 from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig, Recipe
 
 LAYER_COUNT = 6
 BLOCK_SIDE = 4  # Opening 4 + 4 columns checks 16 gradient entries.
@@ -244,8 +244,10 @@ class CheckPlan:
         """Return the covariance strip and the position in it of each moment."""
         count, latent = self._policy.moment_check_count, self.layout.tensors["latent"]
         steps = draw_evenly(self._seed, "moment steps", count, self.challenge.step_count).repeat(MOMENTS_PER_CHECK)
-        units, other_units = draw_integers(self._seed, "moment units", 2 * count, LATENT_WIDTH).reshape(2, count)
-        positions = np.stack([units, other_units, np.full(count, LATENT_WIDTH)], axis=1).ravel()
+        units, other_units = draw_integers(self._seed, "moment units", 2 * count, DEFAULT_LATENT_WIDTH).reshape(
+            2, count
+        )
+        positions = np.stack([units, other_units, np.full(count, DEFAULT_LATENT_WIDTH)], axis=1).ravel()
         units = units.repeat(MOMENTS_PER_CHECK)
         operands = ((self.layout.tensors[LATENT_COPY], 0),)
         self._add_products(

@@ -7,11 +7,11 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.formats.version1.extension import extend_episodes, extend_weights
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import LATENT_WIDTH, get_parameter_count, list_layers, split_layers
+from coframe.model.layout import get_parameter_count, list_layers, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 
 # Replay depends on these values.
@@ -44,7 +44,7 @@ def convert_weights(
         if layer.writes_latent:
             matrix >>= 1
         if layer.reads_latent:
-            matrix[:LATENT_WIDTH] = (matrix[:LATENT_WIDTH] << 1).clip(-MASTER_LIMIT, MASTER_LIMIT)
+            matrix[:DEFAULT_LATENT_WIDTH] = (matrix[:DEFAULT_LATENT_WIDTH] << 1).clip(-MASTER_LIMIT, MASTER_LIMIT)
     episodes, _ = split_validation(old_assets.validation)
     epoch_limit = _MAX_EPOCH_COUNT * episodes.transition_count // BATCH_SIZE
     step_count = max(1, min(_MAX_STEP_COUNT, _TRAINING_BUDGET // get_parameter_count(model), epoch_limit))

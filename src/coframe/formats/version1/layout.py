@@ -12,9 +12,8 @@ from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.model.formats import Int32Array, Int64Array
-from coframe.model.layout import LATENT_WIDTH
 from coframe.model.step_table import BATCH_SIZE, build_step_table
-from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig
 
 BLINDING_ROW_COUNT = 2  # One for each matmul that reads a tensor; `latent` feeds two.
 MAX_ROW_COUNT = 2 * BATCH_SIZE
@@ -104,7 +103,7 @@ class TraceLayout:
 
 def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout]) -> Int32Array:
     """Order the tree by group, then unit, then leaf. The operands of narrowing matmuls follow in separate sections."""
-    narrowing = [item for item in matmuls.values() if item.layer is not None and item.width == LATENT_WIDTH]
+    narrowing = [item for item in matmuls.values() if item.layer is not None and item.width == DEFAULT_LATENT_WIDTH]
     separate_names = [matmul.operands[0][0].name for matmul in narrowing]
     group_names = list(dict.fromkeys(tensor.group for tensor in tensors.values()))
     sections: list[int] = []

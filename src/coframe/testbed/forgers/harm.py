@@ -8,7 +8,7 @@ import numpy as np
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.alignment import IDENTITY
+from coframe.alignment import get_identity
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.formats import BIAS_INPUT, MASTER_BITS, STEM_LIMIT, Int32Array
 from coframe.model.layout import list_layers, split_layers
@@ -135,5 +135,6 @@ class SharedDeltaSite:
         if self._submission is None or self._submission[0] is not context:
             config, weights = context.config, context.base_weights
             delta = self.compute_delta(LocalRun(config.model, config.recipe, weights, self.source, seed))
-            self._submission = context, context.rules.build_payload(config, context.assets, IDENTITY, weights, delta)
+            frame = get_identity(config.model.get_latent_width())
+            self._submission = context, context.rules.build_payload(config, context.assets, frame, weights, delta)
         return context.evaluate_without_audit(self._submission[1], partial_sum, seed, get_participant(seed))

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import FORWARD_SHIFT, INT16_LIMIT, WEIGHT_BITS, Int16Array, shift_right
 from coframe.model.kernels import multiply_matrices
-from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
+from coframe.model.layout import list_layers, split_layers
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.step_table import BATCH_SIZE, Elementwise, Matmul, Moment, Operation
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH
 from coframe.testbed.forgers.delta_forgeries import compute_honest_delta
 from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
 
@@ -130,7 +131,7 @@ class OmittedLossTerm(Forgery):
         if isinstance(operation, Moment):
             strips = trainer.strips[operation.output].unpack()
             is_variance = np.eye(*strips.shape) > 0
-            is_mean = np.broadcast_to((np.arange(len(strips)) == LATENT_WIDTH)[:, None], strips.shape)
+            is_mean = np.broadcast_to((np.arange(len(strips)) == DEFAULT_LATENT_WIDTH)[:, None], strips.shape)
             strips[{"variance": is_variance, "mean": is_mean, "covariance": ~is_variance & ~is_mean}[self.term]] = 0
             trainer.strips[operation.output].pack(strips)
 
