@@ -122,6 +122,23 @@ def measure_history(label: str, logs: Path, options: str, round_count: int) -> N
         time_command(label, "pool reconcile")
 
 
+def measure_events(logs: Path, is_large: bool) -> None:
+    """Each move of every site adds one event for each member."""
+    member_count, move_count = (8000, 12) if is_large else (5, 1)
+    label = f"{member_count} members"
+    create_pool(label, logs, "--nodes 3 --local-steps 100")
+    with run_cluster(label, "pool"):
+        for move_index in range(1 + move_count):
+            rows = "".join(f"site-{index},operator {move_index}.{index // 20}\n" for index in range(member_count))
+            Path("roster.csv").write_text(f"name,organization\n{rows}")
+            time_command(f"{label}, {'moved' if move_index else 'new'}", "pool enroll --roster roster.csv")
+        for arguments in (
+            *("events", "events --json", "events --member site-3", "enroll south --organization south"),
+            *("enroll audit --role auditor", "backup backup"),
+        ):
+            time_command(f"{label}, {member_count * (1 + move_count)} events", f"pool {arguments}")
+
+
 def measure_chain(logs: Path, is_large: bool) -> None:
     round_count = 200 if is_large else 2
     measure_history(f"{round_count} rounds", logs, "--nodes 3 --local-steps 100", round_count)
@@ -230,7 +247,7 @@ SECTIONS: dict[str, Callable[[Path, bool], None]] = {
     function.__name__.removeprefix("measure_"): function
     for function in (
         *(measure_help, measure_roster, measure_chain, measure_model, measure_upgrade, measure_finetuning),
-        *(measure_changes, measure_configuration, measure_encoder, measure_logs, measure_simulation),
+        *(measure_changes, measure_events, measure_configuration, measure_encoder, measure_logs, measure_simulation),
     )
 }
 

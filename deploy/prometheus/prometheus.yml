@@ -1,6 +1,6 @@
 # Create the two files with:
 #   coframe pool token --credentials DIRECTORY --hours 8760 --output coframe.token --ca-certificate coframe-ca.pem
-# Use an auditor that exists only for Prometheus, so that revoking it affects nobody else.
+# Use a viewer that exists only for Prometheus (`coframe pool enroll NAME --role viewer`): its key reads no delta.
 rule_files:
   - alerts.yml
 

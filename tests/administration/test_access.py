@@ -26,14 +26,15 @@ from tests.node.node_keys import load_node_keys, read_signing_seed
 pytestmark = pytest.mark.xdist_group("access")
 
 SITE, STATUS_READERS, ADMINISTRATOR = {"site"}, {"administrator", "auditor"}, {"administrator"}
-MEMBERS = SITE | STATUS_READERS
+MONITORS = STATUS_READERS | {"viewer"}
+MEMBERS = SITE | MONITORS
 SIGNED_ENDPOINTS = {
     ("GET", "/v1/round"): MEMBERS,
     ("GET", "/v1/head"): MEMBERS,
     ("GET", "/v1/next-round"): MEMBERS,
     ("GET", "/v1/revisions"): MEMBERS,
     ("GET", "/v1/results"): MEMBERS,
-    ("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}"): MEMBERS,
+    ("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}"): SITE | STATUS_READERS,
     ("GET", "/v1/rounds/{round_number}/outcome"): MEMBERS,
     ("GET", "/v1/rounds/{round_number}/roster-entry"): MEMBERS,
     ("GET", "/v1/rounds/{round_number}/proof"): SITE,
@@ -55,7 +56,13 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/admin/members"): STATUS_READERS,
     ("GET", "/v1/admin/backup-state"): STATUS_READERS,
     ("GET", "/v1/admin/settings"): STATUS_READERS,
-    ("GET", "/v1/status"): STATUS_READERS,
+    ("GET", "/v1/status"): MONITORS,
+    ("GET", "/v1/readers/history"): MEMBERS,
+    ("GET", "/v1/admin/events"): STATUS_READERS,
+    ("GET", "/v1/admin/proposals"): STATUS_READERS,
+    ("POST", "/v1/admin/approvals"): ADMINISTRATOR,
+    ("POST", "/v1/admin/rejections"): ADMINISTRATOR,
+    ("POST", "/v1/admin/organizations"): ADMINISTRATOR,
     ("GET", "/v1/status/members"): STATUS_READERS,
     ("GET", "/v1/status/error-reports"): STATUS_READERS,
     ("PUT", "/v1/error-report"): SITE,
@@ -98,7 +105,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
 @pytest.fixture(scope="module")
 def keys(pool: LivePool) -> dict[str, SigningKey]:
     """The keys by caller. Round 1 is open."""
-    names = ["site", "other site", "auditor", *UNAUTHENTICATED_CALLERS[1:]]
+    names = ["site", "other site", "auditor", "viewer", *UNAUTHENTICATED_CALLERS[1:]]
     directories = {name: pool.add_member(name, "--role", name.split()[-1]) for name in names}
     keys = {name: load_credentials(directory).key for name, directory in directories.items()}
     pool.run_command("revoke", "revoked site", "revoked administrator")
@@ -144,7 +151,8 @@ def test_token_endpoint(pool: LivePool, keys: dict[str, SigningKey], target: str
     for name in (*MEMBERS, *UNAUTHENTICATED_CALLERS):
         token = create_read_token(keys[name], pool.credentials.identity.pool_id, int(time.time()) + 600)
         statuses[name] = pool.send_request("GET", target, f"Bearer {token}")[0]
-    assert statuses == {"site": 403} | dict.fromkeys(STATUS_READERS, 200) | dict.fromkeys(
+    viewer_status = 200 if target in ("/metrics", "/dashboard", "/dashboard/rounds") else 403
+    assert statuses == {"site": 403, "viewer": viewer_status} | dict.fromkeys(STATUS_READERS, 200) | dict.fromkeys(
         ["none", *UNAUTHENTICATED_CALLERS], 401
     )
 

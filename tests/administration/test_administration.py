@@ -143,7 +143,10 @@ def test_a_quorum_that_stops_a_running_pool_needs_force(pool: LivePool) -> None:
     assert pool.run_json_command("configure")["rounds"]["quorum"] == 1
     arguments = ["pool", "configure", f"-c{pool.admin_directory}", "--set=rounds.quorum=2", "--force"]
     result = CliRunner().invoke(ROOT_GROUP, arguments)
-    assert (result.exit_code, result.stderr) == (0, "No round opens until 2 sites have joined; the pool has 1.\n")
+    assert (result.exit_code, result.stderr) == (
+        0,
+        "No round opens until 2 organizations have joined; the pool has 1.\n",
+    )
 
 
 def test_changes_take_effect_at_the_next_round(pool: LivePool) -> None:
@@ -213,5 +216,5 @@ def test_mistakes_name_the_cause(pool: LivePool) -> None:
     ):
         with pytest.raises(CoframeError, match=expected):
             pool.run_command(*arguments)
-    with pytest.raises(CoframeError, match="needs the role administrator or auditor"):
+    with pytest.raises(CoframeError, match="needs the role administrator, auditor or viewer"):
         pool.run_command("token", member_directory=site_directory)

@@ -48,6 +48,21 @@ def test_saved_variants_load_equally(tmp_path: Path, variant: str) -> None:
     assert load_text(tmp_path, VARIANTS[variant]) == EXPECTED
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,organization\nNorth,Acme AG\nSouth,\n",
+        "Sites, May\n\nOrganisation;Site\n Acme\u00a0 AG ;North\n;South\n",
+        "operator,site\nAcme AG,North\n,South\n",
+        "operator,organisation name\nNorth,Acme AG\nSouth\n",
+        "Site Name\tOperator\tCompany\nNorth\tJ. Smith\tAcme AG\nSouth\tJ. Smith\n",
+    ],
+)
+def test_organization_column_loads_in_each_spelling(tmp_path: Path, text: str) -> None:
+    expected = [RosterEntry("North", Role.SITE, organization="Acme AG"), RosterEntry("South", Role.SITE)]
+    assert load_text(tmp_path, text) == expected
+
+
 def test_title_that_looks_like_a_header_is_not_enrolled(tmp_path: Path) -> None:
     assert load_text(tmp_path, "Site\nname\nNorth\n") == [RosterEntry("North", Role.SITE)]
 
@@ -62,7 +77,11 @@ def test_title_that_looks_like_a_header_is_not_enrolled(tmp_path: Path) -> None:
         (f"role,public_key\nsite,\nauditor,{KEY}\n", "the 'name' column is missing"),
         ("name\nNorth\u202ekcod\n", r"line 2: .* contains the invisible character U\+202E"),
         ("name,rol\nNorth,auditor\n", r"unknown column 'rol', did you mean 'role'\?"),
-        ("site,operator\nNorth,Acme\n", "the columns 'site' and 'operator' could each be 'name'"),
+        ("site,member\nNorth,Acme\n", "the columns 'site' and 'member' could each be 'name'"),
+        ("name,organization,organisation\nNorth,A,B\n", "could each be 'organization'"),
+        ("name,organistion\nNorth,Acme\n", r"unknown column 'organistion', did you mean 'organization'\?"),
+        ("name,organization\nNorth,N/A\n", "line 2: the organization 'N/A' looks like a placeholder"),
+        ("name,organization\nNorth,-\n", "line 2: the organization '-' has no letter or digit"),
         ("name,role\nNorth,auditer\n", r"line 2: unknown role 'auditer', did you mean 'auditor'\?"),
         ("name\nNorth\n\nnorth\n", "line 4: 'north' repeats the name or the key of line 2"),
         (f"name,public_key\nA,{KEY}\nB,{KEY}\n", "line 3: 'B' repeats the name or the key of line 2"),

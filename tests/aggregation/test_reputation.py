@@ -19,6 +19,8 @@ from coframe.protocol.gate_config import (
     ReviewPolicy,
     UpdateEffect,
 )
+from coframe.protocol.members import Affiliation
+from coframe.protocol.organizations import divide_weight
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import Federation
 from tests.administration.synthetic_reports import build_report, build_verdict
@@ -48,8 +50,14 @@ def build_delta(site, common=0.6, previous=0.0, update=0.0):
     return Verdict(None, measurements, encode_sketch(sketch) + encode_sketch(effect))
 
 
-def review_round(hostile, honest=None, penalties=None, sites=HONEST + HOSTILE, limits=LIMITS):
+def review_round(hostile, honest=None, penalties=None, sites=HONEST + HOSTILE, limits=LIMITS, shared=()):
+    """The sites in ``shared`` are hostile, and form one organization."""
     verdicts = {site: build_delta(site, **(hostile if site in HOSTILE else honest or {})) for site in sites}
+    for site in shared:
+        verdict = build_delta(site, **hostile)
+        verdicts[site] = replace(
+            verdict, measurements=divide_weight(verdict.measurements, Affiliation("a" * 16, len(shared)))
+        )
     metrics = replace(
         build_report(1, {"site": build_verdict(0)}).metrics,
         update_effect=UpdateEffect(4 * EFFECT, encode_sketch(draw_direction("update", EFFECT_SKETCH_LENGTH))),
@@ -67,6 +75,12 @@ def test_only_the_coalition_is_penalized_although_its_deltas_are_unlike_each_oth
     review = review_round(attack)
     assert sorted(review.history.penalties) == review.list_coalition() == HOSTILE
     assert min(review.history.penalties.values()) > Q16_ONE
+
+
+@pytest.mark.parametrize("attack", ATTACKS.values(), ids=ATTACKS)
+def test_organization_with_most_of_the_sites_moves_no_median(attack):
+    shared = [f"branch-{index:02}" for index in range(3 * len(HONEST))]
+    assert sorted(review_round(attack, sites=HONEST, shared=shared).history.penalties) == shared
 
 
 @pytest.mark.parametrize("behavior", [{}, *ATTACKS.values()])

@@ -123,7 +123,7 @@ PLANTED_DEFECTS = {
             Edit(
                 witnesses,
                 "choose_witnesses",
-                {"max(len(names) - write_quorum + 1, two_thirds)": "max(len(names) - write_quorum, 1)"},
+                {"max(len(numbers) - write_quorum + 1, two_thirds)": "max(len(numbers) - write_quorum, 1)"},
             )
         ],
     ),

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coframe.node.api.log_routes import select_entries
 from coframe.node.recovery.entry_content import decrypt_content
+from coframe.node.recovery.event_records import EVENT_PREFIX, PAGE_INDEX_COUNT, build_event_record, read_event_page
 from coframe.node.recovery.finality import needs_snapshot
 from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
@@ -21,9 +22,11 @@ from coframe.node.recovery.restore import continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
 from coframe.node.state.membership import Membership
+from coframe.node.state.reader_records import list_reader_changes
 from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.events import Event, EventKind
 from coframe.protocol.gate_config import GateHistory
-from coframe.protocol.members import Member, Standing
+from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.pool_log import LogHead, LogSegment, WitnessReport, check_segment
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.witnesses import WitnessSet
@@ -68,7 +71,8 @@ async def read_segment(ledger) -> LogSegment:
 
 async def replay_log(ledger) -> dict[str, bytes]:
     contents = [decrypt_content(NODE_KEYS.data_key, entry.ciphertext) for entry in (await read_segment(ledger)).entries]
-    return {key: value.encode() for content in contents for key, value in content.records.items()}
+    records = {key: value.encode() for content in contents for key, value in content.records.items()}
+    return {key: value for key, value in records.items() if not key.startswith(EVENT_PREFIX)}
 
 
 async def run_round(ledger, carryover=None, quorum=1):
@@ -188,6 +192,37 @@ async def test_adopted_log_replaces_an_abandoned_suffix(create_store, store, led
     assert await resumed.list_members() == [ADMINISTRATOR, replace(SITE, is_revoked=True)]
     assert resumed.log.state.rewrite_count == 1 and resumed.log.state.mode.epoch > other.log.state.mode.epoch
     assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+async def list_event_kinds(store):
+    return [event.kind for events in (await read_event_page(store, 0, 0)).records.values() for event in events]
+
+
+@pytest.mark.parametrize(
+    ("has_snapshot", "expected"),
+    [(False, ["member_enrolled", "member_revoked"]), (True, ["events_lost", "member_revoked"])],
+)
+async def test_old_disk_gets_the_events_back_or_marks_their_loss(create_store, store, ledger, has_snapshot, expected):
+    old_store = await create_store("old", await store.get_prefix(""))
+    await Membership(ledger).put_members([replace(SITE, role=Role.AUDITOR)])
+    if has_snapshot:
+        await ledger.log.append_snapshot(await ledger.log.refresh())
+    await Membership(ledger).revoke_members([SITE.name])
+    assert await list_event_kinds(store) == ["member_enrolled", "member_revoked"]
+    await adopt_segment(old_store, Ledger(old_store, NODE_KEYS).log, await read_segment(ledger))
+    await resume_pool(old_store)
+    assert await list_event_kinds(old_store) == expected
+    assert [change.action for change in await list_reader_changes(old_store)] == ["added", "removed"]
+
+
+async def test_pages_have_each_event_once_even_beyond_the_logs_head(store):
+    indices = [0, PAGE_INDEX_COUNT - 1, PAGE_INDEX_COUNT, 2 * PAGE_INDEX_COUNT, 9 * PAGE_INDEX_COUNT]
+    for index in indices:
+        await store.transact({}, build_event_record(index, [Event(EventKind.DELTAS_READ, "", round_number=index)]))
+    pages = [await read_event_page(store, 0, 2 * PAGE_INDEX_COUNT)]
+    while pages[-1].next_start is not None:
+        pages.append(await read_event_page(store, pages[-1].next_start, 2 * PAGE_INDEX_COUNT))
+    assert [events[0].round_number for page in pages for events in page.records.values()] == indices
 
 
 async def test_restart_with_a_lost_entry_keeps_the_records_and_writes_a_snapshot(store, ledger):

@@ -12,6 +12,8 @@ from coframe.node.state.ledger import Slot
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import Measurements
+from coframe.protocol.members import Affiliation
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import SigningKey
@@ -104,6 +106,16 @@ def test_deadline_that_does_not_fit_the_interval_is_shortened():
     config = create_config(RoundPolicy(10, deadline_ms=900_000))
     assert fit_round_policy(config) == RoundPolicy(10, deadline_ms=810_000, extension_ms=0)
     assert "deadline_s = 810 instead of 900" in describe_shortening(config)
+
+
+def test_deadline_is_extended_until_enough_organizations_have_an_accepted_delta():
+    timer = create_timer(create_config(replace(POLICY, quorum=2)))
+    shared = Verdict(None, Measurements(0, 0, 0, 0, weight=1, affiliation=Affiliation("a" * 16, 2)))
+    for name in ("acme-1", "acme-2"):
+        timer.record_slot(create_slot(name, node_index=0, verdict=shared), 0)
+    assert timer.get_closing_time(0) == 150
+    timer.record_slot(create_slot("beta", node_index=0, verdict=Verdict(None)), 0)
+    assert timer.get_closing_time(0) == 100
 
 
 def test_answers_share_one_timeout():

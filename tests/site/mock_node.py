@@ -24,6 +24,7 @@ from coframe.protocol.pool_log import (
     LogSegment,
     WitnessReport,
 )
+from coframe.protocol.readers import READER_HISTORY_PATH
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
@@ -70,6 +71,7 @@ class MockNode:
                 web.get(TRUST_PATH, self._get_trust_chain),
                 web.put(TRUST_PATH, self._get_trust_chain),
                 web.get("/v1/readers", self._list_readers),
+                web.get(READER_HISTORY_PATH, self._get_reader_history),
                 web.put("/v1/error-report", self._receive_error_report),
                 web.get("/v1/capacity", self._get_capacity),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
@@ -195,6 +197,9 @@ class MockNode:
 
     async def _list_readers(self, _: web.Request) -> web.Response:
         return build_reply([])
+
+    async def _get_reader_history(self, _: web.Request) -> web.Response:
+        return build_reply(self.pool.reader_history)
 
     async def _get_capacity(self, _: web.Request) -> web.Response:
         return build_reply(self.pool.has_capacity)

@@ -21,6 +21,7 @@ from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.readers import ReaderHistory
 from coframe.protocol.report_proofs import ReportIndex
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
@@ -67,6 +68,7 @@ class MockPool:
         self.indices: dict[int, ReportIndex | EntryIndex] = {}
         self.proof_changes: dict[str, object] = {}
         self.has_capacity = True
+        self.reader_history = ReaderHistory((), (), {})
         self.challenge_secret = ROUND_SECRET
         # Everything that the site ever sent, including what the pool refused.
         self.received_commitments: dict[int, set[str]] = defaultdict(set)

@@ -90,7 +90,21 @@ def test_limit_that_is_damaged_with_a_new_modification_time_is_not_obeyed(tmp_pa
     assert load_settings(tmp_path) == expected == declare_settings(tmp_path)
 
 
-@pytest.mark.parametrize("key", DisclosurePolicy.__struct_fields__)
+@pytest.mark.parametrize(
+    ("edited", "meanwhile", "is_laxer"),
+    [(["a"], ("a",), False), (["a", "b", "c"], ("a", "b"), True), (["a", "c"], ("a",), True), (None, ("a", "b"), True)],
+)
+async def test_further_reader_needs_apply_and_a_removed_one_does_not(site_directory, edited, meanwhile, is_laxer):
+    write_limits(site_directory, readers=["a", "b"])
+    declare_settings(site_directory)
+    write_limits(site_directory, **{"readers": edited} if edited else {"allow_relu": "false"})
+    assert load_settings(site_directory).disclosure.readers == meanwhile
+    (change,) = (await apply_settings(site_directory))["changes"]
+    assert (change["key"], change["is_laxer"]) == ("disclosure.readers", is_laxer)
+    assert load_settings(site_directory).disclosure.readers == (edited and tuple(edited))
+
+
+@pytest.mark.parametrize("key", [key for key in DisclosurePolicy.__struct_fields__ if key != "readers"])
 async def test_laxer_limit_needs_apply_and_a_stricter_one_does_not(site_directory, key):
     write_limits(site_directory, report_errors="false")
     strict = declare_settings(site_directory).disclosure

@@ -5,10 +5,11 @@ import random
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 
+from coframe.admin.events import fetch_event_records
 from coframe.client.absent_blobs import is_absent_from_majority
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
@@ -26,6 +27,7 @@ from coframe.protocol.encoding import (
     hash_message,
 )
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.events import Event
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogSegment, LogUpdate, WitnessReport, check_segment
@@ -43,8 +45,10 @@ from coframe.storage.files import (
     read_message_file,
     write_file_atomically,
 )
+from coframe.storage.record_file import read_record, write_record
 
 MANIFEST_NAME = "backup.json"
+EVENTS_NAME = "events.json"
 LOCK_FILE_NAME = ".backup.lock"
 # Each run hashes every record and required blob, and this many bytes of the other files of earlier runs.
 SCRUB_BYTES = 1 << 30
@@ -88,6 +92,10 @@ class _ManifestFile(Message, frozen=True):
     manifest_hash: Digest
 
 
+class _EventFile(Message, frozen=True):
+    records: dict[Annotated[str, Meta(pattern="^events/")], list[Event]]
+
+
 class Backup:
     """A backup whose manifest and chain are intact. ``manifest`` replaces the one in ``directory``."""
 
@@ -97,6 +105,11 @@ class Backup:
 
     def read_blob(self, blob: BlobRef) -> bytes:
         return _read_verified_blob(self.directory, blob)
+
+    def read_events(self) -> dict[str, list[Event]]:
+        """Return the events by metadata key. No signature covers them, and releases before 0.5.0 saved none."""
+        path = self.directory / EVENTS_NAME
+        return read_record(path, _EventFile).records if path.exists() else {}
 
     def read_last_report(self) -> RoundReport | None:
         results = self.manifest.history.results
@@ -233,7 +246,8 @@ class _BlobCopier:
         try:
             data = await self._fetch_blob(blob)
         except RefusalError as error:
-            if error.reason is not Reason.NOT_FOUND:
+            is_withheld = error.reason is Reason.FORBIDDEN and blob.kind is BlobKind.SUBMISSION  # From a later reader.
+            if error.reason is not Reason.NOT_FOUND and not is_withheld:
                 raise
             data = None
         if data is None:
@@ -346,13 +360,14 @@ def _hash_manifest_file(directory: Path) -> str | None:
     return None
 
 
-def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest) -> bool:
+def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest, events: _EventFile) -> bool:
     """Write ``manifest``, unless another run has replaced the file that had ``expected_hash``."""
     content = encode_message(_ManifestFile(manifest, hash_message(manifest)))
     with lock_file(directory / LOCK_FILE_NAME):
         if _hash_manifest_file(directory) != expected_hash:
             return False
         write_file_atomically(directory / MANIFEST_NAME, content, PRIVATE_FILE_MODE)
+        write_record(directory / EVENTS_NAME, events)
         return True
 
 
@@ -373,5 +388,6 @@ async def write_backup(
             if _hash_manifest_file(directory) == previous_hash:
                 raise
             continue
-        if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest):
+        events = _EventFile(await fetch_event_records(client))
+        if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest, events):
             return manifest, missing_count

@@ -30,6 +30,7 @@ from coframe.client.log_file import LogFile
 from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
+from coframe.node.recovery.event_records import build_gap_record
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, HeldChange, build_held_record
 from coframe.node.recovery.restore import build_restore_records
 from coframe.node.settings import SETTINGS_FILE_NAME
@@ -119,13 +120,16 @@ def build_initial_records(
         **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
         **{ledger.MEMBER_PREFIX + member.name: member for member in members},
     }
-    records = {key: encode_message(message).decode() for key, message in messages.items()}
+    records = {key: encode_message(value).decode() for key, value in (backup.read_events() | messages).items()}
     records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in members if item.public_key}
     if expired_round:
         records[EXPIRED_ROUND_KEY] = str(expired_round)
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
     recovery_records = build_restore_records(log, head.number, members)
+    if log is not None and manifest.log is not UNSET:
+        snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
+        recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)
     if administrator not in manifest.members:
         recovery_records |= build_held_record(HeldChange(None, administrator=administrator))
     return InitialRecords(records | {key: value.decode() for key, value in recovery_records.items()})

@@ -10,8 +10,8 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member, Role
 
 # Each limit holds for one member on one API worker. A site needs about 10 requests a round, 2 of them at a time.
-REQUESTS_PER_S = {Role.SITE: 50, Role.AUDITOR: 1000, Role.ADMINISTRATOR: 1000}
-CONCURRENT_REQUESTS = {Role.SITE: 16, Role.AUDITOR: 64, Role.ADMINISTRATOR: 64}
+REQUESTS_PER_S = {Role.SITE: 50, Role.VIEWER: 50, Role.AUDITOR: 1000, Role.ADMINISTRATOR: 1000}
+CONCURRENT_REQUESTS = {Role.SITE: 16, Role.VIEWER: 16, Role.AUDITOR: 64, Role.ADMINISTRATOR: 64}
 BURST_S = 4
 PACED_REQUESTS_PER_S = 4  # Commitments and status requests. A site needs one a round, and one for each retry.
 ERROR_REPORTS_PER_S = 0.2  # A site needs one for each revision.

@@ -104,3 +104,6 @@ class PoolSettings(HashedMessage, frozen=True):
     revert_to: Count | None = None  # Rounds start from this revision's weights until one publishes.
     version: Literal[1] = 1
     generation: Count | UnsetType = UNSET  # The ledger increments it on every write.
+    requires_approval: Literal[True] | UnsetType = (
+        UNSET  # Whether the changes in ``approvals`` need two administrators.
+    )

@@ -15,6 +15,7 @@ class Reason(StrEnum):
     FORBIDDEN = "forbidden"
     NOT_FOUND = "not_found"
     CONFLICT = "conflict"
+    APPROVAL_REQUIRED = "approval_required"  # The request is stored, and applies once another administrator agrees.
     INVALID_SIGNATURE = "invalid_signature"
     NOT_ON_ROSTER = "not_on_roster"
     SUSPENDED = "suspended"

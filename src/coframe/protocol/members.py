@@ -32,6 +32,10 @@ class Role(StrEnum):
     ADMINISTRATOR = "administrator"
     SITE = "site"
     AUDITOR = "auditor"
+    VIEWER = "viewer"  # Reads the status and the metrics, without anything about one site.
+
+
+READER_ROLES = frozenset({Role.ADMINISTRATOR, Role.AUDITOR})  # They read every site's deltas and verdicts.
 
 
 class PoolIdentity(Message, frozen=True):
@@ -66,6 +70,11 @@ class Member(Message, frozen=True):
     def organization_key(self) -> str:
         """Equal for the members of one organization."""
         return (self.organization or self.name).casefold()
+
+    @property
+    def is_reader(self) -> bool:
+        """True from the invitation on."""
+        return self.role in READER_ROLES and not self.is_revoked
 
     @property
     def is_active_site(self) -> bool:

@@ -118,6 +118,11 @@ def _flatten_tables(content: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
+def list_setting_paths() -> set[str]:
+    """Return the dotted paths of the fields of ``PoolConfig`` that a key of the file sets."""
+    return {".".join(setting.path) for setting in _SETTINGS_BY_NAME.values()}
+
+
 def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
     if before.version != after.version:  # The two versions' limits measure different things.
         return [f"format version from {before.version} to {after.version}"]

@@ -121,6 +121,7 @@ class Commitment(HashedMessage, frozen=True):
     trace_root: Digest
     version: Literal[1] = 1
     approves_base: bool | UnsetType = UNSET  # In rounds of version 5. The site's vote, or UNSET if it abstains.
+    has_reader_list: Literal[True] | UnsetType = UNSET  # Version 5. No reader that is added later may read the delta.
 
     @property
     def payload(self) -> BlobRef:

@@ -121,6 +121,7 @@ class MemberStatus(Struct, frozen=True):
     # Of a site that has waited for a round on a node of release 0.3.0 or later.
     release: str | None = None
     format_version: int | None = None  # The newest that the site reads.
+    organization: str = ""  # By default its own name.
 
     @property
     def description(self) -> str:
@@ -146,6 +147,7 @@ class LiveRound(Struct, frozen=True):
     closes_at_s: float | None
     next_opening_at_s: float | None
     is_skipped: bool = False  # It ended without a revision.
+    absent_count: int = 0  # Of ``absent_sites``, which is empty for a viewer.
 
     @property
     def description(self) -> str:

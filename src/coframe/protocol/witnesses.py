@@ -2,11 +2,14 @@
 
 A *witness* is a site that stores the log. An entry is *final* once W witnesses have stored it. A recovery resumes
 once R witnesses have promised its epoch. W + R exceeds the witness count, so a recovery sees every final entry.
+Both count organizations: one has stored an entry once any of its sites has, and has promised once all have.
 A witness set names sites, so it stays in the log's private part. See journal/witness-quorums.md.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import pairwise
+
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.members import MemberName
@@ -18,11 +21,28 @@ class WitnessSet(Message, frozen=True):
     names: tuple[MemberName, ...] = ()  # Sorted.
     write_quorum: Count = 0  # W
     read_quorum: Count = 0  # R
+    organizations: tuple[Count, ...] | UnsetType = UNSET  # A number for each name. UNSET if all would differ.
+
+    def list_groups(self) -> list[list[str]]:
+        """Return the names of each organization's sites."""
+        groups: dict[int, list[str]] = {}
+        for name, organization in zip(self.names, self.organizations or range(len(self.names)), strict=True):
+            groups.setdefault(organization, []).append(name)
+        return list(groups.values())
+
+    def list_absent_groups(self, present_names: Collection[str]) -> list[list[str]]:
+        """Return the groups that have none of ``present_names``."""
+        present = set(present_names)
+        return [group for group in self.list_groups() if present.isdisjoint(group)]
+
+    def count_missing_writes(self, present_names: Collection[str]) -> int:
+        """Return how many further organizations than those of ``present_names`` make W."""
+        return max(0, self.write_quorum - len(self.list_groups()) + len(self.list_absent_groups(present_names)))
 
     @property
     def slack(self) -> int:
-        """How many witnesses may lie or lose their log without the loss of a final entry."""
-        return self.write_quorum + self.read_quorum - len(self.names) - 1
+        """How many organizations may lie or lose their log without the loss of a final entry."""
+        return self.write_quorum + self.read_quorum - len(self.list_groups()) - 1
 
 
 class WitnessChange(Message, frozen=True):
@@ -40,32 +60,41 @@ class MissingPromises(Message, frozen=True):
     needs_administrator: bool
 
 
-def choose_witnesses(site_names: Iterable[str], quorum: int) -> WitnessSet:
-    """Return the witness set of a roster whose rounds need ``quorum`` deltas.
+def choose_witnesses(
+    site_names: Iterable[str], quorum: int, organizations: Mapping[str, str] | None = None
+) -> WitnessSet:
+    """Return the witness set of a roster whose rounds need ``quorum`` of the sites' ``organizations``.
 
-    W is at most ``quorum``, so the sites of a published round can make it final. It is below the site count, so a
-    site that is gone can be removed. Neither W nor R exceeds two thirds of the sites unless W + R requires it.
+    W is at most ``quorum``, so the sites of a published round can make it final. It is below the number of
+    organizations, so one that is gone can be removed. Neither W nor R exceeds two thirds unless W + R requires it.
     """
     names = tuple(sorted(site_names))
     if not names:
         return WitnessSet()
-    two_thirds = -(-2 * len(names) // 3)
-    write_quorum = min(quorum, two_thirds, max(1, len(names) - 1))
-    return WitnessSet(names, write_quorum, max(len(names) - write_quorum + 1, two_thirds))
+    numbers: dict[str, int] = {}
+    labels = tuple(numbers.setdefault(organizations[name] if organizations else name, len(numbers)) for name in names)
+    two_thirds = -(-2 * len(numbers) // 3)
+    write_quorum = min(quorum, two_thirds, max(1, len(numbers) - 1))
+    read_quorum = max(len(numbers) - write_quorum + 1, two_thirds)
+    return WitnessSet(names, write_quorum, read_quorum, labels if len(numbers) < len(names) else UNSET)
 
 
 def propose_witnesses(
-    changes: Sequence[WitnessChange], site_names: Collection[str], quorum: int, online_names: Collection[str]
+    changes: Sequence[WitnessChange],
+    site_names: Collection[str],
+    quorum: int,
+    online_names: Collection[str],
+    organizations: Mapping[str, str] | None = None,
 ) -> WitnessSet | None:
     """Return the witness set to appoint now, if any. ``changes`` is a result of ``drop_superseded_changes``.
 
     Only a set can appoint its successor, so one that never runs would block the pool. A set is therefore appointed
-    only while W of its sites are among ``online_names``, and the first one only once a round can open.
+    only while W of its organizations are in ``online_names``, and the first one only once a round can open.
     """
-    current, proposed = changes[-1].witnesses, choose_witnesses(site_names, quorum)
-    if len(changes) > 1 or proposed == current or (not current.names and len(site_names) < quorum):
+    current, proposed = changes[-1].witnesses, choose_witnesses(site_names, quorum, organizations)
+    if len(changes) > 1 or proposed == current or (not current.names and len(proposed.list_groups()) < quorum):
         return None
-    return proposed if len(set(proposed.names).intersection(online_names)) >= proposed.write_quorum else None
+    return None if proposed.count_missing_writes(online_names) else proposed
 
 
 def drop_superseded_changes(changes: Sequence[WitnessChange], final_index: int) -> tuple[WitnessChange, ...]:
@@ -84,7 +113,9 @@ def compute_final_index(changes: Sequence[WitnessChange], final_index: int, stor
     for change, successor in zip(changes, [*changes[1:], None], strict=True):
         if not (witnesses := change.witnesses).names:
             continue
-        indices = sorted((stored_indices.get(name, 0) for name in witnesses.names), reverse=True)
+        indices = sorted(
+            (max(stored_indices.get(name, 0) for name in group) for group in witnesses.list_groups()), reverse=True
+        )
         if (stored_index := indices[witnesses.write_quorum - 1]) < change.index:
             break
         if successor is None or stored_index < successor.index:
@@ -105,7 +136,8 @@ def find_missing_promises(
         witnesses = change.witnesses
         absent_names = set(witnesses.names).difference(promised_names)
         needs_administrator |= not witnesses.names and not has_administrator
-        if (missing_count := witnesses.read_quorum - len(witnesses.names) + len(absent_names)) > 0:
+        absent_counts = sorted(len(absent_names.intersection(group)) for group in witnesses.list_groups())
+        if missing_count := sum(absent_counts[: witnesses.read_quorum]):
             site_count, site_names = max(site_count, missing_count), site_names | absent_names
     if not site_count and not needs_administrator:
         return None

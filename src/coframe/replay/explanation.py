@@ -1,7 +1,7 @@
 """Why a round changed the model: what each delta contributed, and the likely causes of a regression."""
 
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
@@ -146,6 +146,15 @@ def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list
     if len(facts.roster) < facts.report.record.quorum:
         description = f"the roster has {len(facts.roster)} sites; enroll or reinstate more, or lower the quorum"
         causes.append(Cause("participation", None, None, description))
+    affiliations, sites_by_label = facts.report.affiliations or {}, defaultdict(list)
+    for name in (item.participant for item in facts.report.submissions if item.is_accepted):
+        if name in affiliations:
+            sites_by_label[affiliations[name].label].append(name)
+    causes += [
+        Cause("participation", None, None, f"one organization, which counts once: {format_names(names)}")
+        for names in sites_by_label.values()
+        if len(names) > 1
+    ]
     suspended = {
         name
         for name, standing in facts.report.standings.items()

@@ -39,6 +39,7 @@ from coframe.site.log_contributor import LogContributor
 from coframe.site.manifest import read_manifest
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
+from coframe.site.readers import record_readers
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import describe_revision
@@ -55,15 +56,16 @@ LOADING_LOG_INTERVAL_S = 60.0
 logger = structlog.get_logger()
 
 
-async def poll_capacity(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
-    """Watch for full disks, which open no round. Runs until it is cancelled."""
+async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
+    """Watch the readers of the deltas, and for full disks, which open no round. Runs until it is cancelled."""
     async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
         while True:
             try:
                 pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
                 await record_pool_capacity(pool, directory)
+                await record_readers(pool, directory)
             except (CoframeError, OSError) as error:
-                logger.debug("the pool's capacity is unknown", cause=str(error))
+                logger.debug("the pool's capacity or readers are unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
@@ -210,7 +212,7 @@ class SiteAgent:
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
             pollers = [
-                asyncio.create_task(poll_capacity(credentials, self._directory, client_options)),
+                asyncio.create_task(poll_pool(credentials, self._directory, client_options)),
                 asyncio.create_task(follow_node_urls(site.pool, self._directory)),
             ]
             try:

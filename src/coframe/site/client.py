@@ -35,6 +35,7 @@ from coframe.site.evidence import save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
+from coframe.site.readers import accept_readers, fetch_reader_history
 from coframe.site.reports import check_outcome
 from coframe.site.state import MAX_HISTORY_LENGTH, UNCHECKED_CODE, HistoryEntry, PendingSubmission
 from coframe.storage.clock import format_time, get_unix_time_ms
@@ -256,6 +257,7 @@ class SiteClient(PoolFollower):
         contributor, challenge_key = contributor or self.contributor, _require_challenge_key(record)
         await self._correct_future_times()
         commitment_times_ms = self._check_commitment_limits(current)
+        has_reader_list = await self._check_readers(record)
         round_format = get_round_format(record.version)
         trace_size = get_trace_size(config.model, config.recipe, config.audit)
         self.check_disk_limit(
@@ -295,6 +297,7 @@ class SiteClient(PoolFollower):
                 len(payload),
                 contribution.trace_root,
                 approves_base=contribution.approves_base,
+                has_reader_list=True if has_reader_list else UNSET,
             )
             signed = credentials.key.sign_message(commitment)
             warning, count = contribution.warning, contribution.transition_count
@@ -342,6 +345,13 @@ class SiteClient(PoolFollower):
         check_submission(config, current.record.quorum, None, self.options.disclosure_limits)
         return check_submission_rate(state.commitment_times_ms, self.options.max_submissions_per_day)
 
+    async def _check_readers(self, record: RoundRecord) -> bool:
+        """Return whether the site lists its readers. Raises ``DisclosureError`` if the round has another."""
+        if (accepted := self.options.disclosure_limits.readers) is not None:
+            history = await fetch_reader_history(self.pool)
+            await asyncio.to_thread(accept_readers, self.store.directory, history, accepted, record.round_number)
+        return accepted is not None
+
     async def _check_pending_limits(self, pending: PendingSubmission) -> None:
         """The limits may have changed since the commitment. An unanswered audit keeps a saved delta from a revision."""
         record, count = pending.record.message, None
@@ -353,6 +363,10 @@ class SiteClient(PoolFollower):
         check_submission(config, record.quorum, count, self.options.disclosure_limits)
         if pending.receipt is None:
             check_submission_rate(self.store.state.commitment_times_ms[:-1], self.options.max_submissions_per_day)
+            if await self._check_readers(record) and not pending.commitment.message.has_reader_list:
+                raise DisclosureError(
+                    "the site committed before it listed its readers, so a later one could read the delta"
+                )
 
     async def load_submission(self) -> PreparedSubmission:
         """Return the pending submission. Raises ``DisclosureError``, or ``IntegrityError`` for a lost payload."""

@@ -132,7 +132,7 @@ def list_changes(versions: SettingsVersions) -> list[Change]:
         is_input, edited = key.startswith(_INPUT_KEYS), edited_values[key]
         old, new = (msgspec.json.encode(value).decode() for value in (declared, edited))
         if old != new:
-            is_laxer = not is_input and select_stricter_limit(key.rpartition(".")[2], declared, edited) == declared
+            is_laxer = not is_input and select_stricter_limit(key.rpartition(".")[2], declared, edited) != edited
             changes.append(Change(key, old, new, is_input, is_laxer))
     return changes
 

@@ -1,7 +1,7 @@
 """The rounds that a site declines because of who would learn what from its delta."""
 
 from collections.abc import Sequence
-from typing import Literal, TypeVar
+from typing import Any, Literal
 
 import numpy as np
 
@@ -28,8 +28,6 @@ _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 # The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
 _MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH, _MAX_LATENT_WIDTH = 4, 3072, 1024, 64
 
-Limit = TypeVar("Limit", bound=int)
-
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
     """The ``[disclosure]`` table of ``site.toml``."""
@@ -41,6 +39,7 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
     allow_relu: bool = False
     allow_any_network: bool = False  # A trial implies it.
     report_errors: bool = True  # Whether administrators and auditors get each revision's held-out ratios.
+    readers: tuple[str, ...] | None = None  # The accepted readers' names or public keys. None accepts any.
 
     @property
     def is_trial(self) -> bool:
@@ -85,8 +84,10 @@ def pin_limits(pins: LimitPins, terms: RoundTerms) -> LimitPins:
     return LimitPins(limits, pins.confirmed_quorum or min(defaults.min_quorum, quorum))
 
 
-def select_stricter_limit(key: str, first: Limit, second: Limit) -> Limit:
+def select_stricter_limit(key: str, first: Any, second: Any) -> Any:
     """A key that starts with ``min_`` is a lower bound. Each other one is an upper bound or a permission."""
+    if key == "readers":
+        return first if second is None else tuple(entry for entry in second if first is None or entry in first)
     return max(first, second) if key.startswith("min_") else min(first, second)
 
 
@@ -191,6 +192,8 @@ def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePo
     check_quorum(quorum, policy)
     if config.has_open_deltas and not policy.allow_open_deltas:
         raise DisclosureError("the pool lets every site read every delta, and allow_open_deltas is false")
+    if config.has_open_deltas and policy.readers is not None:
+        raise DisclosureError("the pool lets every site read every delta, and readers accepts only those that it lists")
 
 
 def check_submission(config: PoolConfig, quorum: int, transition_count: int | None, policy: DisclosurePolicy) -> None:

@@ -27,6 +27,7 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.readers import ReaderHistory
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.contributor import TrainingJob
 from coframe.site.declaration import pin_disclosure_policy
@@ -37,7 +38,9 @@ from coframe.site.disclosure_policy import (
     get_required_transition_count,
 )
 from coframe.site.log_contributor import LogContributor
+from coframe.site.manifest import read_manifest
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
+from coframe.site.readers import check_readers, describe_reader_changes, fetch_reader_history, save_reader_history
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import CACHE_DIRECTORY_NAME
 from coframe.site.site_logs import SiteLogs
@@ -75,6 +78,9 @@ class DisclosureReport:
     has_open_deltas: bool  # Whether every site may read the payloads and answers.
     readers: list[DeltaReader]
     node_urls: tuple[str, ...]  # The nodes read everything too.
+    reader_changes: list[str]  # Oldest first.
+    read_times_ms: dict[str, int]  # When each reader was last seen reading deltas of any site.
+    accepted_readers: tuple[str, ...] | None  # None accepts any.
 
 
 def describe_revision_disclosure(quorum: int) -> str:
@@ -83,8 +89,8 @@ def describe_revision_disclosure(quorum: int) -> str:
     if quorum == 2:
         return "A revision can hold only 2 deltas. The other site can subtract its own, and read this site's."
     return (
-        f"A revision is a weighted mean of at least {quorum} deltas, and shows every site what their logs have in "
-        f"common. The other {quorum - 1} sites together can subtract their deltas, and read this site's. So can "
+        f"A revision is a weighted mean of at least {quorum} organizations' deltas, and shows every site what their "
+        f"logs have in common. The other {quorum - 1} together can subtract their deltas, and read this site's. So can "
         "fewer, if the rest have low weights."
     )
 
@@ -116,10 +122,17 @@ async def _get_open_terms(pool: PoolClient, cache: PoolCache, status: RoundStatu
 
 
 def _find_exceeded_limit(
-    directory: Path, settings: SiteSettings, policy: DisclosurePolicy, terms: RoundTerms, stem: Stem
+    directory: Path,
+    settings: SiteSettings,
+    policy: DisclosurePolicy,
+    terms: RoundTerms,
+    stem: Stem,
+    history: ReaderHistory,
 ) -> str | None:
     try:
         check_submission(terms.config, terms.quorum, None, policy)  # Before the logs are indexed.
+        if policy.readers is not None:
+            check_readers(history, policy.readers, read_manifest(directory).reader_grant_times_ms)
         check_submission_rate(read_state(directory).commitment_times_ms, settings.max_submissions_per_day)
         if settings.data is not None:
             with closing(SiteLogs(directory, settings, round_config=terms.config)) as logs:
@@ -176,7 +189,10 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         for name, maximum in describe_disclosure(bounds).items()
     ]
     stem = (await cache.get_assets(pool, config.assets)).stem
-    exceeded_limit = _find_exceeded_limit(directory, settings, policy, terms, stem)
+    history = await fetch_reader_history(pool)
+    with suppress(OSError):
+        save_reader_history(directory, history)
+    exceeded_limit = _find_exceeded_limit(directory, settings, policy, terms, stem, history)
     return DisclosureReport(
         items,
         counts,
@@ -188,8 +204,11 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         policy.min_quorum,
         describe_revision_disclosure(quorum),
         config.has_open_deltas,
-        await pool.list_readers(),
+        list(history.readers),
         pool.credentials.identity.node_urls,
+        describe_reader_changes(history),
+        history.read_times_ms,
+        policy.readers,
     )
 
 

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec import field
 from msgspec.structs import replace
 
 from coframe.client.network_settings import NetworkSettings
@@ -31,6 +32,7 @@ class Manifest(Message, frozen=True):
     network: NetworkSettings | None = None
     thread_count: PositiveCount = 1
     apply_count: Count = 0  # How often ``site apply`` has resolved the inputs. A running daemon then restarts.
+    reader_grant_times_ms: dict[str, Count] = field(default_factory=dict)  # Of the readers that are accepted by name.
 
 
 def copy_inputs(manifest: Manifest, source: Manifest) -> Manifest:

@@ -145,5 +145,6 @@ def format_initial_settings(
         *limit_lines,
         format_key("min_transition_count", min_transition_count, defaults.disclosure.min_transition_count),
         format_key("allow_open_deltas", None, defaults.disclosure.allow_open_deltas),
+        '# readers = ["admin", "Audit Partners"]',
     ]
     return "\n".join(lines) + "\n"

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from coframe.client.credentials import load_credentials
+from coframe.protocol.api import DeltaReader
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.gate_config import Measurements
@@ -18,6 +19,7 @@ from coframe.site.declaration import describe_unapplied_changes, read_settings_v
 from coframe.site.evaluation_files import LeftOutReport, ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
 from coframe.site.notices import load_notices
+from coframe.site.readers import describe_reader_changes, load_reader_history
 from coframe.site.state import (
     HistoryEntry,
     PendingSubmission,
@@ -57,6 +59,8 @@ class SiteStatus:
     lacks_held_out_episodes: bool
     discontinuities: list[str]  # What each one abandoned.
     left_out: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
+    readers: tuple[DeltaReader, ...] | None  # As the daemon last saw them. None before it has run.
+    reader_changes: list[str]  # Oldest first.
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
@@ -68,6 +72,7 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         rounds.append(_summarize_pending_round(state.pending))
     head = None if state.head is None else state.head.message
     history = load_record(directory, ScoreHistory)
+    readers = load_reader_history(directory)
     return SiteStatus(
         credentials.name,
         credentials.identity.pool_id,
@@ -81,6 +86,8 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         history is not None and not history.scores,
         [describe_abandonment(applied) for applied in state.discontinuities or ()],
         (load_record(directory, LeftOutReport) or LeftOutReport(())).lines,
+        readers.readers if readers else None,
+        describe_reader_changes(readers) if readers else [],
     )
 
 

@@ -72,7 +72,9 @@ async def _replace_sites(
     members = {member.name: replace(member, is_revoked=True) for member in existing_sites}
     for site in draw_population(workload):
         public_key = derive_site_key(client.credentials.key, site.name).public_key
-        members[site.name] = Member(site.name, public_key=public_key, reinstated_round=last_round)
+        members[site.name] = Member(
+            site.name, public_key=public_key, reinstated_round=last_round, organization=site.organization or UNSET
+        )
     await client.put_members(list(members.values()))
     return last_round + 1
 

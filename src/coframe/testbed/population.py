@@ -26,6 +26,7 @@ class SiteProfile:
     transition_count: int
     original_index: int | None = None  # For copied_delta: the site whose delta it copies.
     region: str | None = None  # None in a workload without links.
+    organization: str | None = None
 
 
 def create_generator(seed: int, *labels: object) -> random.Random:
@@ -36,8 +37,10 @@ def create_generator(seed: int, *labels: object) -> random.Random:
 def draw_population(workload: Workload) -> list[SiteProfile]:
     """Return all sites. The data and the links of a site do not depend on the groups, so controls are comparable."""
     site_count = workload.run.participant_count
-    roles = [(group.behavior, group.strength) for group in workload.group for _ in range(group.count)]
-    roles += [(Behavior.HONEST, None)] * (site_count - len(roles))
+    roles = [
+        (group.behavior, group.strength, group.organization) for group in workload.group for _ in range(group.count)
+    ]
+    roles += [(Behavior.HONEST, None, None)] * (site_count - len(roles))
     indexes = create_generator(workload.seed, "roles").sample(range(site_count), site_count)
     roles_by_index = dict(zip(indexes, roles, strict=True))
     sites = [_draw_profile(workload, index, *roles_by_index[index]) for index in range(site_count)]
@@ -72,7 +75,9 @@ def partition_sites_by_region(sites: Sequence[SiteProfile], part_count: int) -> 
     ]
 
 
-def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: float | None) -> SiteProfile:
+def _draw_profile(
+    workload: Workload, index: int, behavior: Behavior, strength: float | None, organization: str | None
+) -> SiteProfile:
     def draw(label: str, quantity: Quantity) -> float:
         return draw_quantity(quantity, create_generator(workload.seed, label, index))
 
@@ -91,6 +96,7 @@ def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: 
         round_trip_ms=draw("round trip", traffic.round_trip_ms),
         transition_count=round(min(draw("transitions", traffic.site_transition_count), MAX_SITE_TRANSITION_COUNT)),
         region=regions[index % len(regions)] if workload.links else None,
+        organization=organization,
     )
 
 

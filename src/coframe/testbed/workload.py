@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import Counter
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from coframe.protocol.config_files import ConfigError, load_config, suggest_nearest
 from coframe.protocol.encoding import FORMAT_VERSION, Count, PositiveCount, RoundVersion
 from coframe.protocol.key_changes import get_default_region
+from coframe.protocol.members import MemberName
 from coframe.protocol.model_config import MAX_LOCAL_STEPS, DeltaEncoding, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.trust import RegionName
@@ -236,6 +238,7 @@ class Group(Table, frozen=True, kw_only=True):
     behavior: Behavior
     count: Count
     strength: Number | None = None  # None selects the default of the behavior.
+    organization: MemberName | None = None  # None makes each site its own.
 
     def __post_init__(self) -> None:
         if self.behavior is Behavior.RETRY_STORM and (self.strength or 0) > MAX_STORM_CONCURRENCY:
@@ -291,6 +294,11 @@ class Workload(Table, frozen=True, kw_only=True):
             raise ValueError(f"all {site_count} sites have the behavior copied_delta; expected a site to copy from")
         if self.pool.quorum > site_count:
             raise ValueError(f"quorum is {self.pool.quorum}, but participant_count is {site_count}")
+        shared = Counter(
+            group.organization.casefold() for group in self.group if group.organization for _ in range(group.count)
+        )
+        if self.pool.quorum > (organization_count := site_count - shared.total() + len(shared)):
+            raise ValueError(f"quorum is {self.pool.quorum}, but the sites form {organization_count} organizations")
         for index, fault in enumerate(self.fault):
             if fault.round > self.run.round_count:
                 raise ValueError(f"fault[{index}].round is {fault.round}, but round_count is {self.run.round_count}")

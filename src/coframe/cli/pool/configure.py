@@ -19,6 +19,7 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.config_files import ConfigError, read_toml
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.organizations import count_organizations
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
 
@@ -104,10 +105,10 @@ def _list_given_gates(config: PoolConfig, sources: Sequence[tuple[dict[str, Any]
 
 async def _check_quorum(client: PoolClient, current_quorum: int, quorum: int, is_forced: bool) -> None:
     """Refuse a quorum that would stop a running pool. One that still waits for its sites may raise it."""
-    site_count = sum(member.is_active_site for member in await client.list_members())
-    if site_count < quorum:
-        message = f"No round opens until {quorum} sites have joined; the pool has {site_count}."
-        if site_count >= current_quorum and not is_forced:
+    count = count_organizations(member for member in await client.list_members() if member.is_active_site)
+    if count < quorum:
+        message = f"No round opens until {quorum} organizations have joined; the pool has {count}."
+        if count >= current_quorum and not is_forced:
             raise CoframeError(f"rounds.quorum = {quorum} would stop the pool, and needs --force. {message}")
         click.echo(message, err=True)
 

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import click
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import astuple, replace
 
 from coframe.admin.node_changes import fetch_node_status
@@ -21,6 +21,7 @@ from coframe.protocol.encoding import derive_bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
+from coframe.replay.explanation import format_names
 from coframe.site.invitations import Invitation, save_invitations
 
 
@@ -29,6 +30,7 @@ class Enrollment(Struct, frozen=True):
     role: Role
     outcome: str
     invitation: str | None  # The path of a new invitation file.
+    organization: str
 
 
 def enroll_members(
@@ -36,6 +38,7 @@ def enroll_members(
     credentials: Path,
     roster_path: Path | None,
     role: str | None,
+    organization: str | None,
     public_key: str | None,
     output_directory: Path,
     is_reissue: bool,
@@ -46,9 +49,10 @@ def enroll_members(
     if name is not None and roster_path is None:
         if name.lower().endswith(".csv") and Path(name).is_file():
             raise CoframeError(f"{name} is a file; to enroll the members in it, use --roster {shlex.quote(name)}")
-        entries = [parse_entry(name, role, public_key)]
+        entries = [parse_entry(name, role, public_key, organization)]
     elif roster_path is not None and name is None and public_key is None:
-        entries = load_roster(roster_path, role)
+        entries = load_roster(roster_path, role, organization)
+        _warn_of_empty_organizations(entries)
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
@@ -60,9 +64,18 @@ def enroll_members(
     if as_json:
         print_json(enrollments)
         return
-    print_table(["Name", "Role", "Outcome", "Invitation"], map(astuple, enrollments))
+    print_table(["Name", "Role", "Outcome", "Invitation", "Organization"], map(astuple, enrollments))
     if any(enrollment.invitation for enrollment in enrollments):
         click.echo("Send each invitation over a private channel. Its member redeems it with `coframe site join`.")
+
+
+def _warn_of_empty_organizations(entries: Sequence[RosterEntry]) -> None:
+    """A spreadsheet saves a merged cell only in its first row."""
+    sites = [entry for entry in entries if entry.role in (None, Role.SITE)]
+    if 0 < len(names := [entry.name for entry in sites if entry.organization is None]) < len(sites):
+        click.echo(
+            f"warning: the roster gives no organization for {format_names(names)}; a new site is then its own", err=True
+        )
 
 
 async def _enroll_entries(
@@ -96,12 +109,18 @@ async def _enroll_entries(
     changes: list[Member] = []
     invitations: dict[str, Invitation] = {}
     enrollments: list[Enrollment] = []
+    moves: dict[str, str] = {}
     for entry in entries:
         previous, path, invitation_hash = existing.get(entry.name.casefold()), None, None
         role = entry.role or (previous.role if previous else Role.SITE)
+        organization = entry.organization or (previous.organization if previous else UNSET)
+        shown_organization = organization or entry.name
+        if previous is not None and shown_organization != (previous.organization or entry.name):
+            moves[entry.name] = shown_organization
         if previous is not None and not is_reissue:
             state = "revoked" if previous.is_revoked else "enrolled" if previous.public_key else "invited"
-            enrollments.append(Enrollment(entry.name, role, f"already {state}", None))
+            outcome = "organization changed" if entry.name in moves else f"already {state}"
+            enrollments.append(Enrollment(entry.name, role, outcome, None, shown_organization))
             continue
         if entry.public_key is None:
             # ``previous`` has the hash of the invitation that a reissue replaces, so the new token differs from it.
@@ -113,13 +132,19 @@ async def _enroll_entries(
             invitations[path.name] = Invitation(identity, entry.name, role, token.hex())
             invitation_hash = hash_bytes(token)
         reinstated_round = previous.reinstated_round if previous else 0
-        changes.append(Member(entry.name, role, entry.public_key, invitation_hash, False, reinstated_round))
+        changes.append(
+            Member(
+                entry.name, role, entry.public_key, invitation_hash, False, reinstated_round, organization=organization
+            )
+        )
         outcome, invitation = ("invited", str(path)) if path else ("enrolled", None)
-        enrollments.append(Enrollment(entry.name, role, outcome, invitation))
+        enrollments.append(Enrollment(entry.name, role, outcome, invitation, shown_organization))
     if invitations:  # The files come first: a member whose token was lost could not join.
         save_invitations(output_directory, invitations)
     if changes:
         await put_enrollments(client, {member.name: member for member in existing.values()}, changes)
+    if moves:
+        await change_members(client, "POST", "/v1/admin/organizations", moves)
     return enrollments
 
 

@@ -12,24 +12,38 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member
+from coframe.protocol.organizations import count_organizations
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
 
 
-def revoke_members(names: Sequence[str], credentials: Path) -> None:
+def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> None:
 
     async def put_revocations(client: PoolClient) -> None:
         members = await client.list_members()
         revoked = _resolve_names(members, names)
         if client.credentials.name in revoked:
             raise CoframeError(f"{client.credentials.name!r} is the caller; another administrator must revoke it")
-        config = await client.download_message((await client.get_settings()).config, PoolConfig)
+        settings, administrators = (
+            await client.get_settings(),
+            {item.name for item in members if item.is_active_administrator},
+        )
+        if (
+            settings.requires_approval
+            and not is_forced
+            and len(administrators.difference(revoked)) < 2 <= len(administrators)
+        ):
+            raise CoframeError(
+                "one administrator would remain, and nobody could ever approve another. Enroll a replacement first, or "
+                "pass --force"
+            )
+        config = await client.download_message(settings.config, PoolConfig)
         await change_members(client, "POST", "/v1/admin/revocations", revoked)
         click.echo(f"Revoked: {', '.join(revoked)}")
-        site_count = len({member.name for member in members if member.is_active_site}.difference(revoked))
-        if site_count < config.rounds.quorum:
-            message = f"warning: {site_count} sites remain and the quorum is {config.rounds.quorum}; no round can open"
-            click.echo(message, err=True)
+        revoked_names, quorum = set(revoked), config.rounds.quorum
+        count = count_organizations(item for item in members if item.is_active_site and item.name not in revoked_names)
+        if count < quorum:
+            click.echo(f"warning: {count} organizations remain and the quorum is {quorum}; no round can open", err=True)
 
     run_with_log(credentials, put_revocations, awaits_sites=True)
 

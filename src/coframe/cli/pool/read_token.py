@@ -25,7 +25,7 @@ def create_token(
         await client.update_trust_root()
         identity = client.credentials.current_identity
         if member.role == Role.SITE:
-            raise CoframeError(f"{member.name!r} is a site; a token needs the role administrator or auditor")
+            raise CoframeError(f"{member.name!r} is a site; a token needs the role administrator, auditor or viewer")
         if ca_path is not None:
             if identity.ca_certificate is None:
                 raise CoframeError("--ca-certificate was given, but the pool runs without TLS")

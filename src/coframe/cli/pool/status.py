@@ -63,7 +63,14 @@ def list_members(credentials: Path, csv_path: Path | None, as_json: bool) -> Non
         print_json(members)
         return
     rows = [
-        (item.name, item.role, item.description, item.release, item.public_key and item.public_key[:16])
+        (
+            item.name,
+            item.role,
+            item.description,
+            item.release,
+            item.public_key and item.public_key[:16],
+            item.organization,
+        )
         for item in members
     ]
-    print_table(["Name", "Role", "State", "Release", "Key"], rows)
+    print_table(["Name", "Role", "State", "Release", "Key", "Organization"], rows)

@@ -18,6 +18,7 @@ from coframe.model.stem import Stem
 from coframe.site.declaration import SettingsVersions, commit_manifest, list_changes, read_settings_versions
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.manifest import Manifest, copy_inputs
+from coframe.site.readers import renew_grant_times
 from coframe.site.settings import restore_settings_file
 from coframe.site.site_inputs import migrate_selection, open_other_logs, open_site_logs, record_inputs
 
@@ -57,13 +58,16 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
     )
     if needs_inputs and versions.edited.data is not None:
         resolved, source = _resolve_inputs(directory, versions, resets_inputs)
+    grant_times_ms, replaced_names = renew_grant_times(directory, versions.manifest.reader_grant_times_ms)
+    for name in () if as_json else replaced_names:
+        click.echo(f"The reader {name!r} was enrolled again, and is accepted with its new key (laxer)")
     declaration = resolved.declaration if versions.edited_declaration is None else versions.edited_declaration
 
     def apply_edit(manifest: Manifest) -> Manifest:
         """A running daemon can have changed the other fields meanwhile."""
         if source is not None:
             manifest = replace(copy_inputs(manifest, resolved), apply_count=manifest.apply_count + 1)
-        return replace(manifest, declaration=declaration)
+        return replace(manifest, declaration=declaration, reader_grant_times_ms=grant_times_ms)
 
     if not is_dry_run:
         manifest = commit_manifest(directory, apply_edit)
@@ -81,4 +85,8 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
     if is_dry_run:
         click.echo("Nothing was committed.")
     else:
-        click.echo("Committed. A running site follows from its next round." if changes or source else "No change.")
+        click.echo(
+            "Committed. A running site follows from its next round."
+            if changes or source or replaced_names
+            else "No change."
+        )

@@ -8,7 +8,9 @@ from coframe.cli.client import run_with_client
 from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
+from coframe.cli.site.status import print_reader_changes
 from coframe.site.inspection import build_disclosure_report, write_sample_submission
+from coframe.storage.clock import format_time
 
 
 @interrupt_immediately()
@@ -22,13 +24,17 @@ def show_disclosure(directory: Path, data: Path | None, output_directory: Path |
         print_table(["item", ">at most, bytes", "content"], items, "Sent in one round")
         counts = [(count.name, f"{count.maximum:,}", format_number(count.limit, ",")) for count in report.counts]
         print_table(["quantity", ">at most", ">site's limit"], counts, "Disclosed by the audit answers")
-        readers = [
-            *((reader.name, str(reader.role)) for reader in report.readers),
+        read_times = {name: format_time(time_ms / 1000) for name, time_ms in report.read_times_ms.items()}
+        readers: list[tuple[str | None, ...]] = [
+            *((item.name, str(item.role), read_times.get(item.name), item.public_key) for item in report.readers),
             *((url, "node") for url in report.node_urls),
         ]
         if report.has_open_deltas:
             readers.append(("every site (open deltas)", "site"))
-        print_table(["reader", "role"], readers, "Who can read the payload and the answers")
+        print_table(["reader", "role", "last read", "key"], readers, "Who can read the payload and the answers")
+        print_reader_changes(report.reader_changes)
+        if report.accepted_readers is None:
+            click.echo("A reader that is added later reads earlier deltas too, unless site.toml lists the readers.")
         count = report.min_transition_count
         log_limit = f"never from fewer than {count:,} transitions" if count else "from logs of any size"
         click.echo(

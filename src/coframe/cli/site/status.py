@@ -1,5 +1,6 @@
 """``coframe site status``."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -9,6 +10,15 @@ from coframe.cli.output import format_number, print_json, print_table
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.site.advice import ACCEPTED_CODE, is_damped
 from coframe.site.status import RoundSummary, read_status
+
+MAX_SHOWN_CHANGE_COUNT = 10
+
+
+def print_reader_changes(descriptions: Sequence[str]) -> None:
+    if (omitted_count := len(descriptions) - MAX_SHOWN_CHANGE_COUNT) > 0:
+        click.echo(f"--json also lists {omitted_count} earlier changes of the readers.")
+    for description in descriptions[-MAX_SHOWN_CHANGE_COUNT:]:
+        click.echo(f"Readers changed at {description}")
 
 
 def show_status(directory: Path, round_count: int, as_json: bool) -> None:
@@ -49,6 +59,10 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
             "Model: its error here is unknown, because the logs are too small to hold episodes out, or repeat one "
             "script. Record more, or name some with `held_out` under [logs]."
         )
+    if status.readers is not None:
+        names = ", ".join(f"{reader.name} ({reader.role})" for reader in status.readers)
+        click.echo(f"The deltas can be read by the nodes' hosts and by: {names}")
+    print_reader_changes(status.reader_changes)
     for line in status.left_out:
         click.echo(f"Left out of the logs: {line}")
     for path, description in status.evidence.items():

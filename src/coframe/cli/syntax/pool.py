@@ -20,6 +20,7 @@ from coframe.cli.syntax.parameters import (
 
 ROOT_KEY_VARIABLE = "COFRAME_ROOT_KEY"
 MAX_TOKEN_HOURS = 10 * 366 * 24
+_TIME_FORMATS = [f"%Y-%m-%d{time}" for time in ("", " %H:%M", " %H:%M:%S", " %H:%M:%S UTC", "T%H:%M:%S", "T%H:%M:%S%z")]
 
 
 def _define_credentials_option(parameter_name: str) -> Option:
@@ -86,9 +87,7 @@ _SETUP_COMMANDS = (
             "--encoder", FILE, "A pretrained ONNX vision encoder, instead of the pixel stem. Needs --public-logs."
         ),
         Option(["--sites", "site_count"], type=int, help="Expected sites, for the storage estimate and the rounding."),
-        Option(
-            ["--quorum"], type=int, help="The fewest accepted deltas in a revision (half of the sites, and at least 3)."
-        ),
+        Option(["--quorum"], type=int, help="The fewest organizations in a revision (half of them, and at least 3)."),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
         Option(["--interval-s"], type=float, help="Seconds between openings (900); 0 for no pause."),
         Option(["--deadline-s"], type=float, help="Seconds that a round stays open (780)."),
@@ -271,8 +270,12 @@ _MEMBER_COMMANDS = (
         ),
         Option(
             ["--role"],
-            type=click.Choice(["site", "auditor", "administrator"], case_sensitive=False),
+            type=click.Choice(["site", "viewer", "auditor", "administrator"], case_sensitive=False),
             help="Unless the roster gives one. By default a new member is a site, and others keep their role.",
+        ),
+        Option(
+            ["--organization", "--organisation", "organization"],
+            help="Unless the roster gives one. Its sites count once. By default a new site is its own organization.",
         ),
         Option(["--public-key"], help="Enroll this Ed25519 key and write no invitation."),
         Option(["--output-directory"], type=DIRECTORY, default="invitations", help="For the invitation files."),
@@ -304,6 +307,7 @@ _MEMBER_COMMANDS = (
         "Refuse every further request of these members, and leave them off the next round's roster.",
         _NAMES_ARGUMENT,
         _CREDENTIALS_OPTION,
+        Option(["--force", "is_forced"], is_flag=True, help="Revoke the last administrator who can approve a change."),
     ),
     LazyCommand(
         "reinstate",
@@ -311,6 +315,27 @@ _MEMBER_COMMANDS = (
         "End a suspension or a revocation. The member's key is valid again; to replace it, use `enroll --reissue`.",
         _NAMES_ARGUMENT,
         _CREDENTIALS_OPTION,
+    ),
+    LazyCommand(
+        "require-approval",
+        "pool.approvals:require_approval",
+        "Show or set whether granting read access and loosening a check need two administrators.",
+        Argument(
+            ["state"],
+            type=click.Choice(["on", "off"], case_sensitive=False),
+            required=False,
+            help="Turning it off needs two too.",
+        ),
+        _CREDENTIALS_OPTION,
+    ),
+    LazyCommand(
+        "approve",
+        "pool.approvals:approve_proposal",
+        "Apply a change that another administrator has proposed, or list the pending proposals.",
+        Argument(["proposal_id"], metavar="[ID]", required=False, help="As the proposer's command printed it."),
+        _CREDENTIALS_OPTION,
+        Option(["--reject", "is_rejected"], is_flag=True, help="Discard the proposal. Its proposer can do so too."),
+        JSON_OPTION,
     ),
     LazyCommand(
         "rotate-key",
@@ -333,7 +358,7 @@ _ROUND_COMMANDS = (
         ),
         create_single_option("--validation-logs", PATH, "Replace the withheld logs that choose the best revision."),
         *LOG_SELECTION_OPTIONS,
-        Option(["--force", "is_forced"], is_flag=True, help="Set a quorum although the pool has fewer sites."),
+        Option(["--force", "is_forced"], is_flag=True, help="Set a quorum although the pool has fewer organizations."),
         JSON_OPTION,
     ),
     LazyCommand(
@@ -388,6 +413,19 @@ _OVERSIGHT_COMMANDS = (
             is_flag=True,
             help="Download the deltas, and recompute the revision without each one.",
         ),
+        _CSV_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "events",
+        "pool.events:list_events",
+        "List every administrative change and every read of other sites' deltas, oldest first.",
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--since"], type=click.DateTime(_TIME_FORMATS), metavar="DATE [TIME]", help="Such as 2027-03-01, in UTC."
+        ),
+        Option(["--member"], help="Only what this member did or approved, and the changes of it."),
+        Option(["--kind", "kinds"], multiple=True, help="Only this kind of event, such as deltas_read."),
         _CSV_OPTION,
         JSON_OPTION,
     ),

@@ -10,9 +10,11 @@ import structlog
 from aiohttp import web
 
 from coframe.node.api import (
+    approval_routes,
     backup_routes,
     chain_routes,
     error_report_routes,
+    event_routes,
     key_routes,
     log_routes,
     member_routes,
@@ -44,7 +46,9 @@ from coframe.storage.metadata.write_conditions import require_for_writes
 ROUTES = [
     *submission_routes.ROUTES,
     *chain_routes.ROUTES,
+    *approval_routes.ROUTES,
     *backup_routes.ROUTES,
+    *event_routes.ROUTES,
     *error_report_routes.ROUTES,
     *log_routes.ROUTES,
     *key_routes.ROUTES,
@@ -62,6 +66,7 @@ STATUS_CODES = {
     Reason.PAYLOAD_HASH_MISMATCH: 400,
     Reason.UNAUTHENTICATED: 401,
     Reason.FORBIDDEN: 403,
+    Reason.APPROVAL_REQUIRED: 403,
     Reason.NOT_ON_ROSTER: 403,
     Reason.SUSPENDED: 403,
     Reason.NOT_FOUND: 404,

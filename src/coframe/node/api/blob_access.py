@@ -15,12 +15,16 @@ from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Commitment
+from coframe.protocol.signatures import Signed, verify_message
 
 MAX_CONFIG_SIZE = 1 << 16
 
 
 async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> None:
-    """Raise ``RefusalError`` with ``FORBIDDEN`` unless ``member`` may read ``blob``."""
+    """Raise ``RefusalError`` with ``FORBIDDEN`` unless ``member`` may read ``blob``. Record a read of a delta."""
+    if member.role == Role.VIEWER:
+        raise RefusalError(Reason.FORBIDDEN, f"{member.name!r} is a viewer, which reads no blob")
     state = context.view.state
     if blob in (state.head.update, state.head.weights):
         return
@@ -33,7 +37,10 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         message = f"the blobs of round {blob.round_number} are unreadable until it has ended"
         raise RefusalError(Reason.FORBIDDEN, message)
     # A node with stalled metadata still reaches the other nodes' blobs, and may have missed a revocation.
-    if member.role != Role.SITE and (await context.membership.fetch_current_member(member)).role != Role.SITE:
+    if member.is_reader and (await context.membership.fetch_current_member(member)).is_reader:
+        if blob.round_number > 0 and await _may_be_submitted(context, state, blob):
+            await context.delta_reads.require_accepted_reader(state, member, blob.round_number)
+            await context.delta_reads.record_read(member, blob.round_number)
         return
     if blob.round_number == 0:
         is_readable = await _is_public_pool_blob(context, blob)
@@ -48,6 +55,28 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         )
 
 
+async def _may_be_submitted(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:
+    """Return False only for the report, weights or update of the blob's round."""
+    if blob.kind is BlobKind.SUBMISSION:
+        return True
+    if blob == (await context.ledger.get_result(blob.round_number)).report:
+        return False
+    try:
+        return blob not in (await context.records.get_ended_round(state, blob.round_number)).report.list_weight_blobs()
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:
+            raise
+        return True
+
+
+async def _is_senders_key(context: ApiContext, member: Member, commitment: Signed[Commitment]) -> bool:
+    """Return False if an administrator may have given the site's name to another party since ``commitment``."""
+    with suppress(RefusalError):
+        verify_message(commitment, member.public_key or "")
+        return True
+    return await context.ledger.get_key_withdrawal_round(member.name) < commitment.message.round_number
+
+
 async def _is_readable_round_blob(context: ApiContext, state: RoundState, member: Member, blob: BlobRef) -> bool:
     ended = await context.records.get_ended_round(state, blob.round_number)
     if blob in ended.report.list_weight_blobs():
@@ -55,11 +84,15 @@ async def _is_readable_round_blob(context: ApiContext, state: RoundState, member
     await context.membership.fetch_current_member(member)
     own_submission = ended.submissions.get(member.name)
     if own_submission is not None and blob in own_submission.list_blobs():
-        return True
+        commitment = own_submission.commitment
+        return not commitment.message.has_reader_list or await _is_senders_key(context, member, commitment)
     config = await context.records.get_config(ended.report.record.config)
     if not config.has_open_deltas:
         return False
-    return ended.open_report is ended.report if blob == ended.result.report else blob in ended.submitted_blobs
+    if blob not in ended.submitted_blobs:
+        return blob == ended.result.report and ended.open_report is ended.report
+    await context.delta_reads.record_read(member, blob.round_number)
+    return True
 
 
 async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:

@@ -14,7 +14,7 @@ from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import READER_ROLES, Member, Role
 from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
 MAX_MESSAGE_SIZE = 16 << 10
@@ -104,4 +104,5 @@ class Route:
 ANY_ROLE = frozenset(Role)
 SITE_ROLE = frozenset({Role.SITE})
 ADMINISTRATOR_ROLE = frozenset({Role.ADMINISTRATOR})
-STATUS_READER_ROLES = frozenset({Role.ADMINISTRATOR, Role.AUDITOR})
+STATUS_READER_ROLES = READER_ROLES
+MONITORING_ROLES = READER_ROLES | {Role.VIEWER}  # A handler must tell a viewer nothing about one site.

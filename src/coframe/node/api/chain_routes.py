@@ -16,10 +16,11 @@ from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import Member
+from coframe.protocol.organizations import count_organizations
 from coframe.protocol.rounds import Revision, RoundResult
 from coframe.protocol.signatures import Signed
-from coframe.protocol.standings import is_suspended
+from coframe.protocol.standings import select_roster_sites
 from coframe.storage.blobs.directory import BLOCK_SIZE
 
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
@@ -47,17 +48,11 @@ async def get_next_round(call: Call, caller: Member) -> NextRound:
     standings = report.standings if report else {}
     # This process's copy of the members may lag behind the join of the caller.
     members = {member.name: member for member in (*context.membership.list_members(), caller)}
-    roster_size = sum(
-        member.role == Role.SITE
-        and member.public_key is not None
-        and not member.is_revoked
-        and not is_suspended(member, standings.get(member.name), state.round_number + 1)
-        for member in members.values()
-    )
+    sites = select_roster_sites(members.values(), standings, state.round_number + 1)
     base_revision = settings.revert_to
     if base_revision is None and report is not None and report.get_next_history().reverts_to_best:
         base_revision = report.best_revision
-    return NextRound(settings.config, config.rounds.compute_quorum(roster_size), base_revision)
+    return NextRound(settings.config, config.rounds.compute_quorum(count_organizations(sites)), base_revision)
 
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:

@@ -7,6 +7,7 @@ from functools import cached_property
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
+from coframe.node.api.delta_reads import DeltaReads
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rate_limits import (
     DownloadQueue,
@@ -57,6 +58,10 @@ class ApiContext:
     @cached_property
     def archive_markers(self) -> ArchiveMarkers:
         return ArchiveMarkers(self.runtime.metadata, self.ledger.log, self.runtime.blobs, self.runtime.identity.pool_id)
+
+    @cached_property
+    def delta_reads(self) -> DeltaReads:
+        return DeltaReads(self.runtime.metadata, self.ledger, self.records, self.membership)
 
     @cached_property
     def releases(self) -> ReleaseRecorder:

@@ -9,6 +9,7 @@ from coframe.node.http_buffers import build_reply
 from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.events import describe_key_change
 from coframe.protocol.key_changes import FIRST_ROOT_PATH, KEY_REQUESTS_PATH, KEYS_PATH, KeyRequest, KeyStatus
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
@@ -49,7 +50,10 @@ async def _log_change(context: ApiContext, chain: TrustChain) -> None:
     logged, version = await context.runtime.metadata.get(LOGGED_VERSION_KEY), encode_message(chain.trust_version)
     if logged != version:
         expected, puts = {LOGGED_VERSION_KEY: logged}, {LOGGED_VERSION_KEY: version}
-        await context.ledger.log.transact(expected, puts, event="keys_changed", is_allowed_in_recovery=True)
+        events = [describe_key_change(chain)]
+        await context.ledger.log.transact(
+            expected, puts, event="keys_changed", events=events, is_allowed_in_recovery=True
+        )
 
 
 async def get_key_status(call: Call, _: Member | None) -> KeyStatus:

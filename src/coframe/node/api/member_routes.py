@@ -11,16 +11,21 @@ from coframe.aggregation.config import check_withheld_episodes
 from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
+from coframe.node.api.approval_routes import guard_member_writes, review_settings_change
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
+from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import HeldChange, hold_change
 from coframe.node.state.completed_requests import apply_once
 from coframe.node.state.membership import require_members
+from coframe.node.state.reader_records import build_reader_records
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
+from coframe.protocol.approvals import SettingsChange
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.events import Event, describe_member_change, describe_settings_change
 from coframe.protocol.members import Member, MemberName
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import Signed, verify_message
@@ -59,27 +64,43 @@ async def list_members(call: Call, _: Member) -> list[Member]:
     return await call.context.ledger.list_members()
 
 
-async def put_members(call: Call, _: Member) -> list[Member]:
+async def put_members(call: Call, caller: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
-    await _apply_once(call, partial(call.context.membership.put_members, members, call.request.query.get("previous")))
+    async with guard_member_writes(call, caller) as check_changes:
+        previous_hash = call.request.query.get("previous")
+        await _apply_once(call, partial(call.context.membership.put_members, members, previous_hash, check_changes))
     return members
+
+
+def _build_held_records(call: Call, events: list[Event], records: dict[str, bytes]) -> dict[str, str]:
+    event_record = build_event_record(call.context.ledger.log.state.tail.index, events)
+    return {key: value.decode() for key, value in (records | event_record).items()}
 
 
 async def revoke_members(call: Call, caller: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
     if not (await call.context.ledger.log.refresh()).is_serving:
-        require_members({member.name: member for member in await call.context.ledger.list_members()}, names)
+        members = require_members({member.name: member for member in await call.context.ledger.list_members()}, names)
+        changes = [(member, replace(member, is_revoked=True)) for member in members]
+        events = [event for change in changes for event in describe_member_change(*change)]
+        records = _build_held_records(call, events, build_reader_records(changes, call.context.view.state.round_number))
         # Only a write of the members can ensure that another administrator remains.
         if caller.name not in names and await hold_change(
-            call.context.ledger.log, HeldChange(call.public_key, tuple(names))
+            call.context.ledger.log, HeldChange(call.public_key, tuple(names), records=records)
         ):
             return
     await _apply_once(call, partial(call.context.membership.revoke_members, names))
 
 
-async def reinstate_members(call: Call, _: Member) -> None:
+async def reinstate_members(call: Call, caller: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
-    await _apply_once(call, partial(call.context.membership.reinstate_members, names))
+    async with guard_member_writes(call, caller) as check_changes:
+        await _apply_once(call, partial(call.context.membership.reinstate_members, names, check_changes))
+
+
+async def assign_organizations(call: Call, _: Member) -> None:
+    organizations = await call.read_message(dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE)
+    await _apply_once(call, partial(call.context.membership.assign_organizations, organizations))
 
 
 def _derive_request_id(call: Call) -> str | None:
@@ -119,10 +140,12 @@ async def _hold_pause(call: Call, settings: PoolSettings) -> bool:
     is_pause = "pause" in call.request.query or current.last_round is None
     if not is_pause or replace(settings, last_round=current.last_round, generation=current.generation) != current:
         return False
-    return await hold_change(call.context.ledger.log, HeldChange(call.public_key, last_round=settings.last_round))
+    records = _build_held_records(call, describe_settings_change(current, settings), {})
+    change = HeldChange(call.public_key, last_round=settings.last_round, records=records)
+    return await hold_change(call.context.ledger.log, change)
 
 
-async def put_settings(call: Call, _: Member) -> PoolSettings:
+async def put_settings(call: Call, caller: Member) -> PoolSettings:
     settings = await call.read_message(PoolSettings)
     if await call.context.ledger.is_request_completed(request_id := _derive_request_id(call)):
         return settings  # The checks below could refuse it by now.
@@ -143,7 +166,13 @@ async def put_settings(call: Call, _: Member) -> PoolSettings:
         raise RefusalError(Reason.MALFORMED_REQUEST, "config must be a reference that PUT /v1/admin/config returned")
     await _validate_config(call, config := await call.context.records.get_config(settings.config))
     query = call.request.query
-    await call.context.ledger.put_settings(settings, query.get("previous"), "revert" in query, request_id, config)
+
+    async def review_change(current: PoolSettings) -> list[Event]:
+        return await review_settings_change(call, caller, SettingsChange(current, settings, config), "revert" in query)
+
+    await call.context.ledger.put_settings(
+        settings, query.get("previous"), "revert" in query, request_id, config, review_change
+    )
     return settings
 
 
@@ -197,6 +226,7 @@ ROUTES = [
     Route("PUT", "/v1/admin/members", ADMINISTRATOR_ROLE, put_members, requires_serving=True),
     Route("POST", "/v1/admin/revocations", ADMINISTRATOR_ROLE, revoke_members),
     Route("POST", "/v1/admin/reinstatements", ADMINISTRATOR_ROLE, reinstate_members, requires_serving=True),
+    Route("POST", "/v1/admin/organizations", ADMINISTRATOR_ROLE, assign_organizations, requires_serving=True),
     Route("GET", "/v1/admin/settings", STATUS_READER_ROLES, get_settings),
     Route("PUT", "/v1/admin/settings", ADMINISTRATOR_ROLE, put_settings),
     Route("PUT", "/v1/admin/config", ADMINISTRATOR_ROLE, put_config),

@@ -10,6 +10,7 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_R
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.log_routes import may_lack_log, require_witness
 from coframe.node.recovery.chain_plan import extend_unlogged_head
+from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import (
     AWAITED_SITES_KEY,
     HEADER_PREFIX,
@@ -25,6 +26,7 @@ from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.events import Event, EventKind
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import (
     DISCONTINUITIES_PATH,
@@ -203,7 +205,11 @@ async def put_discontinuity(call: Call, _: Member) -> None:
                 f"the pool has changed since, and now has entry {expected.index} and revision {expected.revision}"
             )
             raise RefusalError(Reason.CONFLICT, message)
-        if await log.swap_state(state, state.apply_event(DiscontinuitySigned(signed, replace(plan, needs=None)))):
+        description = f"abandoned what only absent sites stored after revision {discontinuity.revision}"
+        record = build_event_record(state.tail.index, [Event(EventKind.DISCONTINUITY_SIGNED, description)])
+        if await log.swap_state(
+            state, state.apply_event(DiscontinuitySigned(signed, replace(plan, needs=None))), record
+        ):
             return
 
 

@@ -9,7 +9,7 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call
 from coframe.node.rounds.ending import abort_round
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import Member
 from coframe.protocol.rounds import Commitment, RoundResult
 from coframe.protocol.signatures import Signed
 
@@ -22,7 +22,7 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     record = view.state.record
     if record is None:
         return RoundStatus(None, view.state.phase, 0)
-    if member.role == Role.SITE and record.get_history().penalties:
+    if not member.is_reader and record.get_history().penalties:
         return RoundStatus(None, "ended", 0)  # A stored record of version 2 names penalized sites.
     remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
     signed_record = call.context.runtime.keys.signer.sign_message(record)

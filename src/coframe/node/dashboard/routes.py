@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
-from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ANY_ROLE, MONITORING_ROLES, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
@@ -51,6 +51,9 @@ METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
 
+VIEWER_PATHS = ("/metrics", "/dashboard", "/dashboard/rounds")  # Their content names no site.
+CALLER_KEY = web.RequestKey("dashboard_caller", Member)
+
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 logger = structlog.get_logger()
 
@@ -68,7 +71,7 @@ class Dashboard:
         self._has_room = True  # The last known value, so that a scrape that times out does not reset an alert.
         self.signed_routes = [
             Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity),
-            Route("GET", STATUS_PATH, STATUS_READER_ROLES, self._get_status),
+            Route("GET", STATUS_PATH, MONITORING_ROLES, self._get_status),
             Route("GET", MEMBER_STATUS_PATH, STATUS_READER_ROLES, self._list_members),
         ]
 
@@ -141,11 +144,12 @@ class Dashboard:
         guard.record_request(request, member.name)
         record_caller(request, is_member=True)
         with self._context.limits.admit_request(member):
-            if member.role not in STATUS_READER_ROLES:
+            if member.role not in (roles := MONITORING_ROLES if request.path in VIEWER_PATHS else STATUS_READER_ROLES):
                 cause = f"{member.name!r} is {member.role}"
                 raise RefusalError(
-                    Reason.FORBIDDEN, f"{request.path} needs the role administrator or auditor, but {cause}"
+                    Reason.FORBIDDEN, f"{request.path} needs the role {' or '.join(sorted(roles))}, but {cause}"
                 )
+            request[CALLER_KEY] = member
             return await handler(request)
 
     async def _authenticate_token(self, header: str) -> Member:
@@ -160,11 +164,12 @@ class Dashboard:
         self._context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         return await self._context.membership.authenticate_key(public_key)
 
-    async def _read_status(self) -> PoolStatus:
-        return await read_status(self._context, self._control, await read_nodes(self._context, self._control))
+    async def _read_status(self, caller: Member) -> PoolStatus:
+        nodes = await read_nodes(self._context, self._control)
+        return await read_status(self._context, self._control, nodes, hides_sites=not caller.is_reader)
 
-    async def _get_status(self, _: Call, __: Member) -> PoolStatus:
-        return await self._read_status()
+    async def _get_status(self, _: Call, caller: Member) -> PoolStatus:
+        return await self._read_status(caller)
 
     async def _has_capacity(self, _: Call, __: Member) -> bool:
         """Return whether the nodes that this one reaches have disk space for a round."""
@@ -224,8 +229,8 @@ class Dashboard:
         }
         return web.Response(text=page, status=status, content_type="text/html", headers=headers)
 
-    async def _render_overview(self, _: web.Request) -> str:
-        return await asyncio.to_thread(self._pages.render_overview, await self._read_status())
+    async def _render_overview(self, request: web.Request) -> str:
+        return await asyncio.to_thread(self._pages.render_overview, await self._read_status(request[CALLER_KEY]))
 
     async def _render_rounds(self, _: web.Request) -> str:
         return await asyncio.to_thread(self._pages.render_rounds)

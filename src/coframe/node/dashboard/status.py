@@ -59,6 +59,8 @@ from coframe.replay.explanation import format_names, summarize_round
 from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.clock import format_time
 
+HIDDEN_SITES = "sites whose names an administrator can see"
+
 RecordT = TypeVar("RecordT")
 
 
@@ -105,9 +107,11 @@ async def _describe_members(
 def describe_member(member: Member, standings: Mapping[str, Standing], state: RoundState) -> MemberStatus:
     standing = standings.get(member.name)
     member_state: MemberState = "revoked" if member.is_revoked else "active" if member.public_key else "invited"
+    organization = member.organization or member.name
+    status = MemberStatus(member.name, member.role, member_state, member.public_key, None, organization=organization)
     if member_state == "active" and standing is not None and is_suspended(member, standing, state.round_number + 1):
-        return MemberStatus(member.name, member.role, "suspended", member.public_key, standing.suspended_until_round)
-    return MemberStatus(member.name, member.role, member_state, member.public_key, None)
+        return replace(status, state="suspended", suspended_until_round=standing.suspended_until_round)
+    return status
 
 
 async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeStatus]:
@@ -172,9 +176,13 @@ async def _find_record(read: Awaitable[RecordT]) -> RecordT | None:
 
 
 async def read_status(
-    context: ApiContext, control: ControlClient, nodes: list[NodeStatus], activity: RoundActivity | None = None
+    context: ApiContext,
+    control: ControlClient,
+    nodes: list[NodeStatus],
+    activity: RoundActivity | None = None,
+    hides_sites: bool = False,
 ) -> PoolStatus:
-    """Raises ``UnavailableError`` if this node reaches no metadata quorum."""
+    """Raises ``UnavailableError`` if this node reaches no metadata quorum. ``hides_sites`` omits every site's name."""
     context.view.require_contact()
     state, attempts, live_contributions = activity or await read_round_activity(context)
     settings = await context.ledger.get_settings()
@@ -186,7 +194,8 @@ async def read_status(
     summary = _summarize_last_round(report, ended_contributions, state) if report else None
     site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
-    notices = _list_notices(settings, config.rounds.quorum if config else 0, site_counts["active"], nodes)
+    organization_count = len({site.organization.casefold() for site in sites if site.state == "active"})
+    notices = _list_notices(settings, config.rounds.quorum if config else 0, organization_count, nodes)
     stored_results = await list_wrong_results(context.runtime.metadata)
     wrong_results = [result for result in stored_results if result.is_recent(state.round_number)]
     notices += map(_describe_wrong_result, wrong_results)
@@ -209,7 +218,8 @@ async def read_status(
         notices.append(f"No new round opens: {damage}.")
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
-    notices += filter(None, [describe_recovery(recovery)])
+    shown_names = (HIDDEN_SITES,) if hides_sites and recovery.pending_sites else recovery.pending_sites
+    notices += filter(None, [describe_recovery(replace(recovery, pending_sites=shown_names))])
     progress_notices += map(_describe_discontinuity, log_state.tail.discontinuities)
     if log_state.is_serving and log_state.awaits_first_sites:
         progress_notices.append(f"No round opens yet: {FIRST_SITES_CAUSE}.")
@@ -223,7 +233,7 @@ async def read_status(
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
         progress_notices.append(f"A change of the nodes is pending: {step}.")
     site_errors = await read_site_errors(context, sites)
-    notices += _list_model_notices(site_errors)
+    notices += _list_model_notices(site_errors, hides_sites)
     if report is not None and config is not None:
         if report.get_next_history().stale_episodes == config.validation_digest:
             notices.append(STALE_EPISODES_ADVICE)
@@ -247,6 +257,9 @@ async def read_status(
         if live_round is None:
             may_lack_records = True
             notices.append(f"The roster of round {state.round_number} is lost, so that round is not shown.")
+        else:
+            absent_sites = [] if hides_sites else live_round.absent_sites
+            live_round = replace(live_round, absent_sites=absent_sites, absent_count=len(live_round.absent_sites))
     durability = assess_durability(
         nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
     )
@@ -264,11 +277,11 @@ async def read_status(
         progress_notices=progress_notices,
         durability=_describe_restart(durability, nodes),
         skipped_round_count=state.ended_round_number - state.head.round_number,
-        pending_attempts=attempts,
+        pending_attempts=[] if hides_sites else attempts,
         format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors),
-        recovery=recovery,
+        recovery=replace(recovery, pending_sites=()) if hides_sites else recovery,
         wrong_results=wrong_results,
     )
 
@@ -297,10 +310,11 @@ async def read_site_errors(context: ApiContext, members: Sequence[MemberStatus])
     return assess_reports(reports, head) + list_outdated_findings(reports, head)
 
 
-def _list_model_notices(site_errors: Sequence[SiteError]) -> list[str]:
+def _list_model_notices(site_errors: Sequence[SiteError], hides_sites: bool = False) -> list[str]:
     sources = {False: "by the sites' own reports", True: "by the sites' last reports, which score earlier revisions"}
     return [
-        f"The model {text.summary} at {format_names(names)}, {source}. Remedy: {text.remedy}."
+        f"The model {text.summary} at {HIDDEN_SITES if hides_sites else format_names(names)}, {source}. "
+        f"Remedy: {text.remedy}."
         for finding, text in FINDING_TEXTS.items()
         for is_outdated, source in sources.items()
         if (names := [item.site for item in site_errors if (item.finding, item.is_outdated) == (finding, is_outdated)])
@@ -328,7 +342,9 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
             expiry = format_time(node.health.certificate_expires_at_s)
             notices.append(f"A certificate of node {node.index} expires at {expiry}: {RENEWAL_ADVICE}.")
     if active_count < quorum:
-        notices.append(f"{active_count} sites are active and the quorum is {quorum}: no revision can be published.")
+        notices.append(
+            f"{active_count} organizations are active and the quorum is {quorum}: no revision can be published."
+        )
     if 2 * sum(node.health is not None and not node.health.has_capacity for node in nodes) > len(nodes):
         notices.append(
             "Most nodes have no disk space for a round: no round opens. Enlarge their disks, or set archive_url or "

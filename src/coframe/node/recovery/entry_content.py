@@ -52,6 +52,10 @@ def attribute_entries(actor: str) -> Iterator[None]:
         _ACTOR.reset(token)
 
 
+def get_actor() -> str | None:
+    return _ACTOR.get()
+
+
 def compute_round_block_size(site_count: int) -> int:
     return ROUND_BLOCK_SIZE + STANDING_BYTES_PER_SITE * site_count
 

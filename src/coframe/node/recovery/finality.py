@@ -26,11 +26,12 @@ logger = structlog.get_logger()
 
 async def list_candidates(
     ledger: Ledger, records: Records, round_state: RoundState, members: list[Member]
-) -> tuple[list[str], int]:
-    """Return the next round's roster and quorum."""
+) -> tuple[list[str], int, dict[str, str]]:
+    """Return the next round's roster, its quorum and each site's organization."""
     sites = select_roster_sites(members, await records.get_standings(round_state), round_state.round_number + 1)
     config = await records.get_config((await ledger.get_settings()).config)
-    return [site.name for site in sites], config.rounds.compute_quorum(count_organizations(sites))
+    organizations = {site.name: site.organization_key for site in sites}
+    return list(organizations), config.rounds.compute_quorum(count_organizations(sites)), organizations
 
 
 def needs_snapshot(state: LogState) -> bool:
@@ -68,10 +69,10 @@ class Finality:
         changes, version = await self._log.read_witnesses(state), await self._ledger.get_membership_version()
         if self._members is None or self._members[0] != version:
             self._members = version, await self._ledger.list_members()
-        names, quorum = await list_candidates(self._ledger, self._records, round_state, self._members[1])
+        names, quorum, organizations = await list_candidates(self._ledger, self._records, round_state, self._members[1])
         replies, oldest_ms = self._replies.select_replies(state.mode.epoch), get_unix_time_ms() - ONLINE_PERIOD_MS
         online_names = [name for name, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
-        if (witnesses := propose_witnesses(changes, names, quorum, online_names)) is None:
+        if (witnesses := propose_witnesses(changes, names, quorum, online_names, organizations)) is None:
             return
         updated = replace(state, witness_version=state.sequence + 1)
         if not changes[-1].witnesses.names:

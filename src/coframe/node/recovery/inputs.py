@@ -4,8 +4,10 @@ import secrets
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.node.recovery.event_records import build_gap_record
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogTail, format_entry_key
 from coframe.node.recovery.mode import InputChanged, Restarted
 from coframe.node.recovery.pool_log import PoolLog
@@ -34,6 +36,7 @@ class HeldChange(Message, frozen=True):
     revoked_names: tuple[MemberName, ...] = ()
     last_round: Count | None = None  # A pause.
     administrator: Member | None = None  # The one that a restore enrolls.
+    records: dict[str, str] | UnsetType = UNSET  # Its events, and its changes of the readers.
 
 
 def build_held_record(change: HeldChange) -> dict[str, bytes]:
@@ -52,6 +55,7 @@ def apply_held_changes(records: Mapping[str, bytes], changes: Iterable[HeldChang
         administrator_keys = {member.public_key for member in members.values() if member.is_active_administrator}
         if change.administrator_key not in (None, *administrator_keys):
             continue
+        updated |= {key: value.encode() for key, value in (change.records or {}).items()}
         if change.administrator is not None:
             updated[MEMBER_PREFIX + change.administrator.name] = encode_message(change.administrator)
         for key in members.keys() & {MEMBER_PREFIX + name for name in change.revoked_names}:
@@ -94,7 +98,8 @@ async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegme
         final_index = max(head.final_index, state.final_index if state.tail.epoch == head.epoch else 0)
         is_superseded = state.is_serving or head.epoch >= state.mode.epoch
         event = Restarted(secrets.token_hex(32), head.epoch) if is_superseded else InputChanged()
-        await log.swap_state(state, replace(state.apply_event(event), tail=tail, final_index=final_index), {})
+        record = build_gap_record(state.tail.index, tail.snapshot_index)
+        await log.swap_state(state, replace(state.apply_event(event), tail=tail, final_index=final_index), record)
 
 
 async def store_inputs(log: PoolLog, records: Mapping[str, bytes], outdated_revision: int | None = None) -> None:

@@ -10,6 +10,7 @@ from coframe.concurrency.tasks import Notifier
 from coframe.concurrency.timing import TICK_S
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.entry_content import BLOCK_SIZE, EventKind, compute_snapshot_block_size, encrypt_content
+from coframe.node.recovery.event_records import EVENT_PREFIX, build_event_record
 from coframe.node.recovery.log_state import (
     ENTRY_PREFIX,
     LOG_STATE_KEY,
@@ -22,6 +23,7 @@ from coframe.node.recovery.log_state import (
 from coframe.node.recovery.mode import AdoptingLog, Serving
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
+from coframe.protocol.events import Event
 from coframe.protocol.pool_log import Epoch, LogEntry
 from coframe.protocol.rounds import Revision
 from coframe.protocol.witnesses import WitnessChange, WitnessSet, drop_superseded_changes
@@ -144,7 +146,9 @@ class PoolLog:
         """Return the state after an entry with those of ``records`` that are logged, and that entry's own record."""
         if self._keys is None:
             raise TypeError("a PoolLog without keys cannot append")
-        logged = {key: value for key, value in records.items() if key.startswith(self._logged_prefixes)}
+        logged = {
+            key: value for key, value in records.items() if key.startswith((*self._logged_prefixes, EVENT_PREFIX))
+        }
         data_key, tail = self._keys.data_key, state.tail
         if is_snapshot := event == "snapshot":
             block_size = compute_snapshot_block_size(len(logged))
@@ -171,6 +175,7 @@ class PoolLog:
         delete_prefixes: Collection[str] = (),
         *,
         event: EventKind,
+        events: Sequence[Event] = (),
         block_size: int = BLOCK_SIZE,
         revision: Revision | None = None,
         is_allowed_in_recovery: bool = False,
@@ -183,15 +188,24 @@ class PoolLog:
         async with self._append_lock:
             state = self._state if self._state is not None and self._state.is_serving else await self.refresh()
             while state.is_serving:
-                updated, entry_record = self.build_append(state, event, puts, block_size, revision)
-                if await self.swap_state(state, updated, {**puts, **entry_record}, delete_prefixes, expected=expected):
+                records = {**puts, **build_event_record(state.tail.index + 1, events)}
+                updated, entry_record = self.build_append(state, event, records, block_size, revision)
+                if await self.swap_state(state, updated, records | entry_record, delete_prefixes, expected=expected):
                     return True
                 previous, state = state, await self.refresh()
                 if state == previous:
                     return False
         if not is_allowed_in_recovery:
             raise RecoveringError
-        return await self._metadata.transact(expected, puts, delete_prefixes)
+        records = {**puts, **build_event_record(state.tail.index, events)}
+        return await self._metadata.transact(expected, records, delete_prefixes)
+
+    async def record_events(
+        self, events: Sequence[Event], puts: Mapping[str, bytes] | None = None, delete_keys: Collection[str] = ()
+    ) -> None:
+        """Store ``events`` without an entry, so that they cost the sites nothing and need no serving pool."""
+        records = {**(puts or {}), **build_event_record((await self.refresh()).tail.index, events)}
+        await self._metadata.transact({}, records, delete_keys=delete_keys)
 
     async def read_logged_records(self) -> dict[str, bytes]:
         """The result is consistent if the state that was read before it is still current."""

@@ -74,8 +74,9 @@ async def _find_missing_acknowledgments(
         name for name, reply in (await read_replies(metadata, state.mode.epoch)).items() if reply.index >= index
     }
     for witnesses in sets:
-        if (missing_count := witnesses.write_quorum - len(stored_names.intersection(witnesses.names))) > 0:
-            return MissingPromises(missing_count, tuple(sorted(set(witnesses.names) - stored_names)), False)
+        if missing_count := witnesses.count_missing_writes(stored_names):
+            names = sorted(name for group in witnesses.list_absent_groups(stored_names) for name in group)
+            return MissingPromises(missing_count, tuple(names), False)
     return None
 
 

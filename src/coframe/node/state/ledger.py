@@ -5,7 +5,7 @@ attempt of the same write committed after it timed out. No compared value ever r
 rounds and slots only advance, and settings and members have a generation.
 """
 
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any, Literal, TypeVar
 
 from msgspec import UNSET, UnsetType, field
@@ -13,10 +13,12 @@ from msgspec.structs import replace
 
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE, compute_round_block_size
+from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.log_state import WITNESSES_KEY
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.archives import POOL_MARKER_KEY
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
+from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.attestations import VerdictDigest
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -32,9 +34,11 @@ from coframe.protocol.encoding import (
     hash_message,
 )
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.events import Event, EventKind, describe_member_change, describe_own_key_change
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Standing
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.readers import find_reader_action
 from coframe.protocol.rounds import (
     Commitment,
     Refusal,
@@ -75,6 +79,7 @@ LOGGED_PREFIXES = (
     CARRYOVER_KEY,
     WITNESSES_KEY,
     POOL_MARKER_KEY,
+    READER_CHANGE_PREFIX,
 )
 MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 
@@ -282,6 +287,9 @@ class Ledger:
         """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
         closed = replace(state, phase="closed", abort=abort)
         expected, puts = {STATE_KEY: encode_message(state)}, {STATE_KEY: encode_message(closed)}
+        if abort is not UNSET:
+            event = Event(EventKind.ROUND_ABORTED, abort.message, round_number=state.round_number)
+            puts |= build_event_record((await self.log.refresh()).tail.index, [event])
         return closed if await self._metadata.transact(expected, puts) else None
 
     async def end_round(
@@ -432,6 +440,7 @@ class Ledger:
         is_revert: bool = False,
         request_id: str | None = None,
         config: PoolConfig | None = None,
+        review_change: Callable[[PoolSettings], Awaitable[list[Event]]] | None = None,
     ) -> None:
         """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
 
@@ -439,6 +448,7 @@ class Ledger:
         ``is_revert`` makes an unchanged ``revert_to`` a new request, which no round that has opened completes.
         ``request_id`` is stored in the same transaction, so a later copy of the request succeeds without a write.
         ``config`` is the content of ``settings.config``.
+        ``review_change`` gets the settings that the write replaces, and returns its events or raises.
         """
         while True:
             current = await self.get_settings()
@@ -459,7 +469,10 @@ class Ledger:
                 state = await self.get_state()
                 expected |= _build_state_conditions(state)
                 puts[REVERT_ROUND_KEY] = b"%d" % state.round_number
-            if await self.log.transact(expected, puts, event="settings_changed", block_size=ROUND_BLOCK_SIZE):
+            events = await review_change(current) if review_change else []
+            if await self.log.transact(
+                expected, puts, event="settings_changed", events=events, block_size=ROUND_BLOCK_SIZE
+            ):
                 return
 
     async def get_member(self, name: str) -> Member | None:
@@ -471,6 +484,10 @@ class Ledger:
     async def is_key_withdrawn(self, name: str, round_number: int) -> bool:
         """Return whether an administrator revoked or replaced the key of site ``name`` during ``round_number``."""
         return await self._metadata.get(KEY_WITHDRAWAL_PREFIX + name) == b"%d" % round_number
+
+    async def get_key_withdrawal_round(self, name: str) -> int:
+        """Return the newest round for which ``is_key_withdrawn`` holds, or 0."""
+        return int(await self._metadata.get(KEY_WITHDRAWAL_PREFIX + name) or 0)
 
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
@@ -487,11 +504,13 @@ class Ledger:
     def watch_members(self) -> AsyncIterator[tuple[bool, list[Member]]]:
         return self._watch_messages(MEMBER_PREFIX, Member)
 
-    async def swap_members(self, changes: Sequence[tuple[Member | None, Member]], is_rotation: bool = False) -> bool:
+    async def swap_members(
+        self, changes: Sequence[tuple[Member | None, Member]], is_rotation: bool = False, is_own_key: bool = False
+    ) -> bool:
         """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record.
 
         ``is_rotation`` marks a member's change of its own key, which it can repeat at will. Such a write neither fails
-        an opening in progress nor excuses an unanswered audit.
+        an opening in progress nor excuses an unanswered audit. ``is_own_key`` marks that or a join.
         """
         expected: dict[str, bytes | None] = {}
         puts: dict[str, bytes] = {}
@@ -509,11 +528,17 @@ class Ledger:
                 b"".join(key.encode() + b"=" + puts[key] for key in keys)
             ).encode()
             withdrawn_names = [member.name for previous, member in changes if _withdraws_site_key(previous, member)]
-            if withdrawn_names:
+            changes_readers = not is_own_key and any(find_reader_action(*change) for change in changes)
+            if withdrawn_names or changes_readers:
                 state = await self.get_state()
                 expected |= _build_state_conditions(state)
                 puts |= {KEY_WITHDRAWAL_PREFIX + name: b"%d" % state.round_number for name in withdrawn_names}
-        return await self.log.transact(expected, puts, event="members_changed")
+                puts |= build_reader_records(changes, state.round_number)
+        if is_own_key:
+            events = [describe_own_key_change(*change) for change in changes]
+        else:
+            events = [event for change in changes for event in describe_member_change(*change)]
+        return await self.log.transact(expected, puts, event="members_changed", events=events)
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:
         public_keys = list(public_keys)

@@ -1,6 +1,7 @@
 """Enrollment, invitations, key rotation and the lookup of a member by its key."""
 
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -8,9 +9,11 @@ from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
+from coframe.protocol.approvals import MemberChange
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import (
+    MAX_ORGANIZATION_SITE_COUNT,
     Member,
     Role,
     find_name_defect,
@@ -24,6 +27,9 @@ INVITATION_TIMEOUT_S = 1.0
 MAX_WRITE_COUNT = 5000  # Of one member's record, plus one for each round, for a rotation. Each key is stored for ever.
 MAX_SINGLE_READ_COUNT = 16  # For more members, one read of all records is cheaper.
 
+ChangeCheck = Callable[[Sequence[MemberChange]], Awaitable[None]]
+"""Gets a request's changes before any is written, and raises to refuse them."""
+
 
 class Membership:
     """One process's copy of the member records. A revocation takes effect as soon as the watch delivers it."""
@@ -35,12 +41,14 @@ class Membership:
         self._names_by_invitation: dict[str, str] = {}
         self._changes = Notifier()
         self.change_count = 0  # Increases with each change of this copy.
+        self.reader_write_count = 0
         self._lookup_budget = TokenBucket(UNKNOWN_CALLER_LOOKUPS_PER_S, 4 * UNKNOWN_CALLER_LOOKUPS_PER_S)
 
     async def run(self) -> None:
         async for _, members in self._ledger.watch_members():
             for member in members:
                 self._by_name[member.name] = member
+                self.reader_write_count += member.is_reader
                 if member.public_key is not None:
                     self._names_by_key[member.public_key] = member.name
                 if member.invitation_hash is not None:
@@ -54,7 +62,7 @@ class Membership:
 
     def list_readers(self) -> list[Member]:
         """Return the members that may read every site's payloads and answers, sorted by name."""
-        readers = [member for member in self._by_name.values() if member.role != Role.SITE and not member.is_revoked]
+        readers = [member for member in self._by_name.values() if member.is_reader]
         return sorted(readers, key=lambda member: member.name)
 
     async def authenticate_key(self, public_key: str, admits_revoked: bool = False) -> Member:
@@ -103,7 +111,7 @@ class Membership:
             await self._swap_member(member, replace(member, public_key=public_key), is_rotation=True)
 
     async def _swap_member(self, member: Member, updated: Member, is_rotation: bool = False) -> None:
-        is_swapped = await self._ledger.swap_members([(member, updated)], is_rotation)
+        is_swapped = await self._ledger.swap_members([(member, updated)], is_rotation, is_own_key=True)
         is_new_key = updated.public_key != member.public_key
         if not is_swapped and is_new_key and await self._ledger.get_member(member.name) == member:
             # The ledger's message names the key's owner, which a site must not learn.
@@ -114,7 +122,9 @@ class Membership:
                     raise
                 raise RefusalError(Reason.CONFLICT, f"public key {updated.public_key} was already registered") from None
 
-    async def put_members(self, members: Sequence[Member], previous_hash: str | None = None) -> None:
+    async def put_members(
+        self, members: Sequence[Member], previous_hash: str | None = None, check_changes: ChangeCheck | None = None
+    ) -> None:
         """Create or replace ``members``. ``previous_hash`` is ``hash_replaced_members`` of what the caller saw."""
         if (name_count := len({member.name for member in members})) != len(members):
             message = f"the list has {len(members)} members but only {name_count} distinct names"
@@ -136,7 +146,7 @@ class Membership:
                     raise RefusalError(Reason.MALFORMED_REQUEST, defect)
             return list(pending)
 
-        await self._update_members(list_updates)
+        await self._update_members(list_updates, check_changes)
 
     async def revoke_members(self, names: Sequence[str]) -> None:
         """Revoke whichever key each member holds when the write commits."""
@@ -165,17 +175,45 @@ class Membership:
         for start in range(0, len(pending), MEMBERS_PER_TRANSACTION):
             await revoke_batch(pending[start : start + MEMBERS_PER_TRANSACTION])
 
-    async def reinstate_members(self, names: Sequence[str]) -> None:
+    async def reinstate_members(self, names: Sequence[str], check_changes: ChangeCheck | None = None) -> None:
         """Lift each member's revocation, and any suspension for a round that has ended."""
         ended_round_number = (await self._ledger.get_state()).ended_round_number
         await self._update_members(
             lambda current: [
                 replace(member, is_revoked=False, reinstated_round=ended_round_number)
                 for member in require_members(current, names)
+            ],
+            check_changes,
+        )
+
+    async def assign_organizations(self, organizations: Mapping[str, str]) -> None:
+        """Move each named member to its organization. Its key and invitation stay valid."""
+        await self._update_members(
+            lambda current: [
+                replace(member, organization=organizations[member.name])
+                for member in require_members(current, list(organizations))
             ]
         )
 
-    async def _update_members(self, list_updates: Callable[[dict[str, Member]], Sequence[Member]]) -> None:
+    async def apply_changes(self, changes: Sequence[MemberChange]) -> None:
+        """Write those of ``changes`` that an earlier call has not, unless a record has changed in another way."""
+
+        def list_updates(current: dict[str, Member]) -> list[Member]:
+            pending = []
+            for previous, member in changes:
+                if (stored := current.get(member.name)) == previous:
+                    pending.append(member)
+                elif not has_enrollment(stored, member):
+                    raise RefusalError(
+                        Reason.CONFLICT, f"{member.name!r} has changed since the proposal; propose it again"
+                    )
+            return pending
+
+        await self._update_members(list_updates)
+
+    async def _update_members(
+        self, list_updates: Callable[[dict[str, Member]], Sequence[Member]], check_changes: ChangeCheck | None = None
+    ) -> None:
         """Write what ``list_updates`` derives from the current records. All updates are checked before any write."""
         current = {member.name: member for member in await self._ledger.list_members()}
         while True:
@@ -188,17 +226,14 @@ class Membership:
             )
             if administrator is None:
                 raise RefusalError(Reason.CONFLICT, "the change would leave the pool without an administrator key")
-            site_count = sum(
-                member.role == Role.SITE and not member.is_revoked for member in (current | requested).values()
-            )
-            if site_count > MAX_CONTRIBUTION_COUNT:
-                message = f"the pool would have {site_count} sites; the limit is {MAX_CONTRIBUTION_COUNT}"
-                raise RefusalError(Reason.CONFLICT, message)
+            _check_site_counts((current | requested).values())
             await self._ledger.check_keys_unused(
                 member.public_key
                 for previous, member in changes
                 if member.public_key is not None and (previous is None or previous.public_key != member.public_key)
             )
+            if check_changes is not None:
+                await check_changes(changes)
             changes.sort(key=lambda change: not change[1].is_active_administrator)
             for start in range(0, len(changes), MEMBERS_PER_TRANSACTION):
                 batch = _include_administrator(changes[start : start + MEMBERS_PER_TRANSACTION], administrator)
@@ -233,6 +268,17 @@ def _require_key(member: Member | None, public_key: str | None, admits_revoked: 
     if not is_admitted or member.public_key != public_key:
         raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} of {member.name!r} was revoked or replaced")
     return member
+
+
+def _check_site_counts(members: Collection[Member]) -> None:
+    counts = Counter(item.organization_key for item in members if item.role == Role.SITE and not item.is_revoked)
+    if counts.total() > MAX_CONTRIBUTION_COUNT:
+        message = f"the pool would have {counts.total()} sites; the limit is {MAX_CONTRIBUTION_COUNT}"
+        raise RefusalError(Reason.CONFLICT, message)
+    for organization, count in counts.most_common(1):
+        if count > MAX_ORGANIZATION_SITE_COUNT:
+            message = f"{organization!r} would have {count} sites; the limit is {MAX_ORGANIZATION_SITE_COUNT}"
+            raise RefusalError(Reason.CONFLICT, message)
 
 
 def _include_administrator(

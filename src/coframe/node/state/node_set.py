@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.events import Event, EventKind
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata import MetadataStore
 
@@ -43,7 +44,9 @@ async def swap_node_set(
 async def request_node_set(log: PoolLog, previous: NodeSet, node_set: NodeSet) -> None:
     """Swap the node set for an administrator. The pool log records the event, but a recovery replays no node set."""
     expected = {NODE_SET_KEY: build_node_set_records(previous).get(NODE_SET_KEY)}
-    await log.transact(expected, build_node_set_records(node_set), event="nodes_changed", is_allowed_in_recovery=True)
+    addresses = ", ".join(f"{node.host}:{node.api_port}" for node in node_set.target)
+    events, puts = [Event(EventKind.NODES_CHANGED, f"set the nodes to {addresses}")], build_node_set_records(node_set)
+    await log.transact(expected, puts, event="nodes_changed", events=events, is_allowed_in_recovery=True)
 
 
 def fence_worker(store: MetadataStore, node_set: NodeSet) -> None:

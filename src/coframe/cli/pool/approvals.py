@@ -1,0 +1,68 @@
+"""``coframe pool approve`` and ``require-approval``."""
+
+from pathlib import Path
+
+import click
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.cli.client import change_members, run_with_client, run_with_log
+from coframe.cli.output import print_json
+from coframe.cli.pool.settings import update_settings
+from coframe.client.transport import PoolClient
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.approvals import PROPOSALS_PATH, ProposalSummary
+from coframe.protocol.errors import CoframeError
+from coframe.storage.clock import format_time
+
+
+async def _fetch_proposals(client: PoolClient) -> list[ProposalSummary]:
+    return await client.request("GET", PROPOSALS_PATH, list[ProposalSummary])
+
+
+def _format_proposal(proposal: ProposalSummary) -> str:
+    heading = f"{proposal.id}, proposed by {proposal.proposer} at {format_time(proposal.time_ms / 1000)}:"
+    return "\n  ".join([heading, *proposal.descriptions])
+
+
+def approve_proposal(proposal_id: str | None, credentials: Path, is_rejected: bool, as_json: bool) -> None:
+    if proposal_id is None:
+        if is_rejected:
+            raise CoframeError("--reject needs the ID of a proposal")
+        proposals = run_with_client(credentials, _fetch_proposals)
+        if as_json:
+            print_json(proposals)
+        else:
+            click.echo("\n".join(map(_format_proposal, proposals)) or "No proposal is pending.")
+        return
+
+    async def decide_proposal(client: PoolClient) -> ProposalSummary:
+        pending = {proposal.id: proposal for proposal in await _fetch_proposals(client)}
+        if (proposal := pending.get(proposal_id.strip().lower())) is None:
+            raise CoframeError(
+                f"no proposal {proposal_id!r} is pending; the pending ones are: {', '.join(pending) or 'none'}"
+            )
+        await change_members(client, "POST", f"/v1/admin/{'rejections' if is_rejected else 'approvals'}", proposal.id)
+        return proposal
+
+    proposal = run_with_log(credentials, decide_proposal)
+    if as_json:
+        print_json(proposal)
+    else:
+        click.echo(f"{'Rejected' if is_rejected else 'Approved'} {_format_proposal(proposal)}")
+
+
+def require_approval(state: str | None, credentials: Path) -> None:
+    async def set_requirement(_: PoolClient, settings: PoolSettings) -> PoolSettings:
+        return replace(settings, requires_approval=True if state == "on" else UNSET)
+
+    async def describe_requirement(client: PoolClient) -> str:
+        if not (await client.get_settings()).requires_approval:
+            return "Each administrator acts alone."
+        names = [member.name for member in await client.list_members() if member.is_active_administrator]
+        text = f"Granting read access and loosening a check need two of these administrators: {', '.join(names)}."
+        return text + " Enroll a third, or the loss of one key blocks those changes for good." * (len(names) == 2)
+
+    if state is not None:
+        update_settings(credentials, set_requirement)
+    click.echo(run_with_client(credentials, describe_requirement))

@@ -1,0 +1,95 @@
+"""The changes that need a second administrator while ``PoolSettings.requires_approval`` is set."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
+from coframe.protocol.events import describe_member_change, has_new_credentials
+from coframe.protocol.members import Member, MemberName, Role
+from coframe.protocol.pool_config import PoolConfig
+
+PROPOSALS_PATH = "/v1/admin/proposals"
+PROPOSAL_LIFETIME_MS = 7 * 86_400_000
+
+# By the last part of a field's path. Any other change of these tables needs an approval, in either direction.
+_GUARDED_FIELDS = ("gates", "audit", "withheld", "delta_access", "rounds.quorum")
+_STRICTER_IF_LOWER = ("residual_limit", "regression_limit", "clip_norm", "limit", "full_weight_limit", "no_gain_weight")
+_STRICTER_IF_HIGHER = ("quorum", "quorum_percent", "max_penalty")
+
+MemberChange = tuple[Member | None, Member]
+
+
+class SettingsChange(Message, frozen=True):
+    previous: PoolSettings
+    requested: PoolSettings
+    config: PoolConfig  # The content of ``requested.config``, which the nodes need not keep until then.
+
+
+class Proposal(Message, frozen=True):
+    """An administrator's request that waits for another administrator. It applies in full or not at all."""
+
+    proposer: MemberName
+    proposer_key: Digest  # The proposal is void once this key is revoked or replaced.
+    time_ms: Count
+    descriptions: tuple[str, ...]  # Of every change in the request.
+    members: tuple[MemberChange, ...] = ()
+    settings: SettingsChange | None = None
+
+    @property
+    def proposal_id(self) -> str:
+        """A repeated request has the same ID."""
+        content = encode_message((self.proposer_key, self.members, self.settings))
+        return derive_bytes("proposal", content).hex()[:16]
+
+
+class ProposalSummary(Message, frozen=True):
+    id: str
+    proposer: MemberName
+    time_ms: Count
+    descriptions: tuple[str, ...]
+
+
+def grants_read_access(previous: Member | None, member: Member, has_open_deltas: bool) -> bool:
+    """Return whether the write lets a further party read deltas. A site's new key reads that site's earlier ones."""
+    is_new = previous is None or has_new_credentials(previous, member)
+    if member.is_reader or (has_open_deltas and member.role is Role.SITE and not member.is_revoked):
+        return is_new or (previous is not None and previous.is_revoked)
+    # A revoked site can be reinstated, and a viewer can have been a site, so neither exempts a new key.
+    return is_new and previous is not None and member.role is Role.SITE
+
+
+def describe_member_changes(changes: Iterable[MemberChange]) -> tuple[str, ...]:
+    return tuple(event.description for change in changes for event in describe_member_change(*change))
+
+
+def _flatten_fields(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    if isinstance(value, dict):
+        for key, item in value.items():
+            yield from _flatten_fields(item, f"{path}.{key}" if path else key)
+    else:
+        yield path, value
+
+
+def list_changed_fields(previous: PoolConfig, config: PoolConfig) -> dict[str, tuple[Any, Any]]:
+    """Return the stored values before and after, by each differing field's path. None stands for UNSET."""
+    old, new = (dict(_flatten_fields(msgspec.to_builtins(item))) for item in (previous, config))
+    return {path: (old.get(path), new.get(path)) for path in sorted(old | new) if old.get(path) != new.get(path)}
+
+
+def may_loosen_checks(previous: PoolConfig, config: PoolConfig) -> bool:
+    """Return False only if ``config`` is known to admit no further delta, result or reader."""
+
+    def is_stricter(name: str, old: Any, new: Any) -> bool:
+        if name == "delta_access":
+            return not config.has_open_deltas
+        if name in _STRICTER_IF_HIGHER:
+            return bool((new or 0) > (old or 0))
+        return name in _STRICTER_IF_LOWER and None not in (old, new) and new < old
+
+    return any(
+        path.startswith(_GUARDED_FIELDS) and not is_stricter(path.rpartition(".")[2], *values)
+        for path, values in list_changed_fields(previous, config).items()
+    )
