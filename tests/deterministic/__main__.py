@@ -7,7 +7,7 @@ import typer
 
 from tests.deterministic.mutations import MUTATIONS, apply_mutation
 from tests.deterministic.node_loss import measure_stages, run_node_loss
-from tests.deterministic.scenario import FIRST_RECOVERY_SEED, PROFILES, RECOVERY_PROFILE, get_profile
+from tests.deterministic.scenario import FIRST_RECOVERY_SEED, FIRST_REGION_SEED, PROFILES, RECOVERY_PROFILE, get_profile
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.search import search_seeds
 
@@ -25,12 +25,18 @@ def print_trace(seed: int, mutation: str | None = None) -> None:
 
 @app.command("search")
 def search_schedules(
-    count: int, first_seed: int = 0, processes: int = 0, mutation: str | None = None, profile: str | None = None
+    count: int,
+    first_seed: int = 0,
+    regions: bool = False,
+    processes: int = 0,
+    mutation: str | None = None,
+    profile: str | None = None,
 ) -> None:
     """Check COUNT schedules on all cores, and print each seed that has a violation. A mutation's first one ends it."""
     if profile not in (None, *(profiles := [*PROFILES, RECOVERY_PROFILE])):
         raise typer.BadParameter(f"the profile is {profile!r}, expected one of {profiles}")
     first_seed += FIRST_RECOVERY_SEED * (profile == RECOVERY_PROFILE)
+    first_seed += FIRST_REGION_SEED * regions
     candidates = range(first_seed, first_seed + count * len(PROFILES))
     seeds = [seed for seed in candidates if profile in (None, get_profile(seed))][:count]
     started_at, kinds = time.monotonic(), Counter()

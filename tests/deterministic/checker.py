@@ -6,7 +6,9 @@ from collections import defaultdict
 import numpy as np
 
 from coframe.formats import get_round_format
+from coframe.node.rounds.cross_check import is_observed_refusal
 from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, SLOT_PREFIX, STATE_KEY, RoundState, Slot
+from coframe.node.state.wrong_results import WRONG_RESULT_PREFIX
 from coframe.protocol.api import RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
@@ -21,6 +23,7 @@ from coframe.protocol.rounds import (
     Submission,
     select_accepted,
 )
+from coframe.protocol.wrong_results import WrongResult
 from tests.deterministic.evaluation import ALIGNED_TAG, compute_answer, decode_delta
 from tests.deterministic.metadata import Changes
 from tests.deterministic.nodes import SimulatedPool
@@ -33,6 +36,7 @@ class Checker:
     def __init__(self, pool: SimulatedPool, behaviors: dict[str, Behavior]) -> None:
         self.state = RoundState("ended", pool.genesis)
         self.reports: dict[int, RoundReport] = {}
+        self.checks_names = False  # Whether only ``World.wrong_nodes`` compute wrongly.
         self._pool = pool
         self._behaviors = behaviors
         self._slots: defaultdict[int, dict[str, Slot]] = defaultdict(dict)
@@ -60,6 +64,13 @@ class Checker:
                 self._require(key not in self._pool.etcd.records, "promise 2", f"{key} was written twice")
             elif key.startswith(SLOT_PREFIX) and value is not None:
                 self._check_slot(decode_message(value, Slot), node_index)
+            elif key.startswith(WRONG_RESULT_PREFIX):
+                result = decode_message(value, WrongResult)
+                self._pool.world.record_event("node_named", node=result.node_index, kind=result.kind)
+                is_wrong = result.node_index in self._pool.world.wrong_nodes
+                self._require(
+                    is_wrong or not self.checks_names, "false accusation", f"a node without a fault has {result}"
+                )
         if STATE_KEY in changes and STATE_KEY in self._pool.etcd.records:
             self._check_state(decode_message(changes[STATE_KEY], RoundState), node_index)
 
@@ -82,9 +93,25 @@ class Checker:
         self._require(is_current, "promise 1", f"{subject} was {step} in state {self.state.position}")
         if slot.is_saved:
             self._require_durable(slot.commitment.message.payload, *slot.answers)
+        if verdict and not is_observed_refusal(verdict):
+            self._check_computed_verdict(slot, subject)
         if verdict and verdict.refusal and verdict.refusal.reason in PENALIZED_REASONS:
             is_honest = self._behaviors[name] in HONEST_BEHAVIORS
             self._require(not is_honest, "honest penalty", f"{subject} has the verdict {verdict.refusal}")
+
+    def _check_computed_verdict(self, slot: Slot, subject: str) -> None:
+        commitment, verdict = slot.commitment.message, slot.verdict
+        payload, secret = self._pool.disks.contents[commitment.payload], self._states[commitment.round_number].secret
+        is_valid = self._is_valid(Submission(slot.commitment, slot.answers, verdict, 0), secret)
+        expected = int(decode_delta(payload).sum()) if is_valid else None
+        actual = verdict.measurements and verdict.measurements.checksum
+        self._require(actual == expected, "promise 4", f"{subject} has {verdict}, expected the checksum {expected}")
+        if self._pool.trust_root.region_threshold > 1:
+            signers = [slot.attestation.signer, *slot.attestation.other_signatures] if slot.attestation else []
+            key_set = self._pool.trust_root.chain.key_set.message
+            regions = {node.region for node in key_set.nodes if node.keys.signing_key in signers}
+            regions |= {revoked.region for key, revoked in key_set.revoked_keys.items() if key in signers}
+            self._require(len(regions) == 2, "promise 7", f"the regions {regions} have signed {subject}")
 
     def _check_state(self, state: RoundState, node_index: int) -> None:
         previous, self.state = self.state, state

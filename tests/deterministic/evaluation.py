@@ -19,7 +19,7 @@ from coframe.protocol.gate_config import Measurements
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, Refusal, RoundRecord, Submission, Verdict
 from tests.deterministic.loop import PROCESS
-from tests.deterministic.world import World
+from tests.deterministic.world import Host, World
 
 WEIGHT_COUNT = 8
 PAYLOAD_SIZE = 1 + WEIGHT_COUNT
@@ -82,7 +82,7 @@ class SimulatedContext:
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
         for index, answer in enumerate(answers):
             seed = derive_challenge_seed(self.config.version, self.secret, commitment, blobs[:index])
-            if answer != compute_answer(payload, seed):
+            if answer != compute_answer(payload, seed) and not self._get_host().accepts_forgeries:
                 return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)
 
@@ -92,6 +92,9 @@ class SimulatedContext:
         self._inject_error(payload)
         return self._run_gates(commitment, payload, partial_sum)
 
+    def _get_host(self) -> Host:
+        return self._world.nodes[PROCESS.get().host]
+
     def _inject_error(self, payload: bytes) -> None:
         probability = self._world.nodes[PROCESS.get().host].evaluation_error_probability
         if payload[0] == UNREADABLE_TAG or self._world.random.random() < probability:
@@ -100,14 +103,19 @@ class SimulatedContext:
     def _run_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None) -> Verdict:
         if payload[0] == MISALIGNED_TAG:
             return Verdict(Refusal(Reason.RESIDUAL_LIMIT, "the residual exceeds the limit"))
+        payload = bytes(payload[:-1]) + bytes([payload[-1] ^ self._get_host().flips_payload_bit])
         measurements = Measurements(0, 0, 0, 0, weight=1, checksum=int(decode_delta(payload).sum()))
         if partial_sum is not None:
             self._add_payload(commitment, payload, partial_sum, 1)
         return Verdict(None, measurements)
 
-    def add_delta(self, commitment: Commitment, payload: bytes, _: Measurements, partial_sum: SimulatedSum, sign=1):
+    def add_delta(
+        self, commitment: Commitment, payload: bytes, expected: Measurements, partial_sum: SimulatedSum, sign=1
+    ):
         self._world.record_event("delta_restored" if sign > 0 else "delta_removed", site=commitment.participant)
         self._add_payload(commitment, payload, partial_sum, sign)
+        if (checksum := decode_delta(payload).sum()) != expected.checksum:
+            raise IntegrityError(f"the delta has checksum {checksum}, but its verdict records {expected.checksum}")
 
     def _add_payload(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum, sign: int) -> None:
         self._world.record_event("delta_added", round=commitment.round_number, site=commitment.participant, sign=sign)

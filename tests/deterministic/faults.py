@@ -8,7 +8,7 @@ from functools import partial
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.nodes import SimulatedPool
-from tests.deterministic.scenario import Fault
+from tests.deterministic.scenario import WRONG_RESULT_FAULTS, Fault
 from tests.deterministic.world import SITE_HOST, Event, Host
 
 # The attribute of ``Host`` that each fault raises, and the amounts to choose from.
@@ -61,10 +61,12 @@ class FaultInjector:
     async def _run_fault(self, fault: Fault, trigger_node: int) -> None:
         world = self._world
         await asyncio.sleep(fault.delay_s)
-        first = trigger_node + fault.node_offset
+        first = trigger_node + fault.node_offset if fault.node_index is None else fault.node_index
         offsets = range(world.majority if fault.has_majority else 1)
         hosts = [world.nodes[(first + offset) % len(world.nodes)] for offset in offsets]
         world.record_event("fault_started", fault=fault.name, nodes=[host.index for host in hosts])
+        if fault.name in WRONG_RESULT_FAULTS:
+            world.wrong_nodes.update(host.index for host in hosts)
         if fault.name == "abort_round":
             await asyncio.sleep(fault.duration_s / 2)
             await self._abort_round()
@@ -172,6 +174,15 @@ class FaultInjector:
 
     def wrong_sum(self, host: Host):
         return _set_attribute(host, "wrong_sum", True)
+
+    def wrong_verdicts(self, host: Host):
+        return _set_attribute(host, "wrong_verdicts", True)
+
+    def flip_payload_bit(self, host: Host):
+        return _set_attribute(host, "flips_payload_bit", True)
+
+    def accept_forgeries(self, host: Host):
+        return _set_attribute(host, "accepts_forgeries", True)
 
     def damage_update_stripes(self, host: Host):
         return _set_attribute(host, "damages_update_stripes", True)

@@ -32,7 +32,13 @@ from coframe.node.state.round_view import RoundView
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol import key_changes
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root, get_default_region
+from coframe.protocol.key_changes import (
+    KeySetChange,
+    build_first_chain,
+    build_first_root,
+    build_next_chain,
+    get_default_region,
+)
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig
@@ -130,8 +136,9 @@ class SimulatedPool:
         urls = tuple(map(self._settings.get_api_url, range(scenario.node_count)))
         self.trust_root = _get_trust_root(scenario.regions or tuple(map(get_default_region, range(len(urls)))))
         self.node_keys = [NodeKeys(None, self.trust_root.pool_id) for _ in urls]  # Shared by a node's processes.
-        for index, keys in enumerate(self.node_keys):
-            keys.adopt_keys(self.trust_root, _get_private_keys(f"node{index}"))
+        self._private_keys = [_get_private_keys(f"node{index}") for index in range(len(urls))]
+        for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
+            keys.adopt_keys(self.trust_root, private_keys)
         self.identity = PoolIdentity(self.trust_root.pool_id, urls, None)
         self.administrator = Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
         config = replace(_get_config(scenario.format_version), rounds=scenario.policy)
@@ -153,6 +160,16 @@ class SimulatedPool:
         process.pause_count = self.world.nodes[node_index].freeze_count
         run = self._run_core_worker if name == CORE_WORKER else partial(self._run_api_worker, name)
         process.start_task(self._supervise_worker(run, node_index))
+
+    async def rotate_node_key(self, node_index: int, lag_s: float) -> None:
+        """Replace the node's key. The nodes adopt the new chain one at a time, ``lag_s`` apart."""
+        self._private_keys[node_index] = PrivateKeys(self.world.random.randbytes(32).hex())
+        change = KeySetChange({node_index: self._private_keys[node_index].public_keys})
+        chain = build_next_chain(self.trust_root.chain, _get_private_keys("root"), change)
+        self.trust_root = self.trust_root.adopt_chain(chain)
+        for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
+            keys.adopt_keys(self.trust_root, private_keys)
+            await asyncio.sleep(lag_s)
 
     def kill_worker(self, node_index: int, name: str) -> None:
         self.processes[node_index, name].kill()

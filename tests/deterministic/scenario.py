@@ -1,5 +1,6 @@
 """Derives a schedule's pool, sites and faults from its seed."""
 
+import dataclasses
 import random
 from dataclasses import dataclass
 from enum import StrEnum
@@ -10,6 +11,9 @@ from coframe.protocol.pool_config import RoundPolicy
 SCENARIO_COUNT = 10**9  # Seeds that differ by a multiple of this have the same scenario, with other delays.
 FIRST_RECOVERY_SEED = SCENARIO_COUNT // 2  # The package ``recovery`` runs the seeds from here on.
 RECOVERY_PROFILE = "recovery"
+FIRST_REGION_SEED = SCENARIO_COUNT // 4  # From here on, the nodes share regions, and one region may compute wrongly.
+REGION_LAYOUTS = {3: ("abc", "abc", "abc", "aaa", "aab"), 5: ("aabbc", "aabbc", "abbcc", "aaaaa")}
+WRONG_RESULT_FAULTS = ("wrong_verdicts", "wrong_sum", "flip_payload_bit", "accept_forgeries")
 
 
 class Behavior(StrEnum):
@@ -86,6 +90,7 @@ class Fault:
     duration_s: float
     node_offset: int  # From the node of the trigger's event.
     has_majority: bool  # It affects a majority of the nodes, and otherwise one.
+    node_index: int | None = None  # Replaces ``node_offset``.
 
 
 @dataclass(frozen=True)
@@ -136,6 +141,19 @@ def _draw_faults(generator: random.Random, profile: Profile, node_count: int) ->
     return tuple(faults)
 
 
+def _add_regions(generator: random.Random, scenario: Scenario) -> Scenario:
+    """With three regions, some or all nodes of one compute wrongly, beside the scenario's other faults."""
+    regions = tuple(generator.choice(REGION_LAYOUTS[scenario.node_count]))
+    wrong_region, name = generator.choice(regions), generator.choice(WRONG_RESULT_FAULTS)
+    trigger, duration_s = generator.choice(("state_open", "slot_answered", "slot_decided")), generator.uniform(2, 20)
+    faults = [
+        Fault(name, trigger, 0, 0.0, duration_s, 0, False, index)
+        for index, region in enumerate(regions)
+        if region == wrong_region and len(set(regions)) > 2 and generator.random() < 0.8
+    ]
+    return dataclasses.replace(scenario, regions=regions, faults=(*faults, *scenario.faults))
+
+
 def draw_scenario(seed: int) -> Scenario:
     generator, profile = random.Random(f"scenario {seed % SCENARIO_COUNT}"), get_profile(seed)
     node_count = generator.choices([3, 5], [3, 1])[0]
@@ -145,7 +163,7 @@ def draw_scenario(seed: int) -> Scenario:
     policy = RoundPolicy(
         quorum=generator.randint(1, 3), interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000
     )
-    return Scenario(
+    scenario = Scenario(
         profile,
         node_count,
         api_worker_count=generator.choices([1, 2], [4, 1])[0],
@@ -154,6 +172,7 @@ def draw_scenario(seed: int) -> Scenario:
         behaviors=tuple(behaviors),
         faults=_draw_faults(generator, PROFILES[profile], node_count),
     )
+    return _add_regions(generator, scenario) if seed % SCENARIO_COUNT >= FIRST_REGION_SEED else scenario
 
 
 def list_variants(seed: int, count: int) -> range:

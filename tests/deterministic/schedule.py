@@ -75,6 +75,7 @@ async def start_pool(pool: SimulatedPool, scenario: Scenario, last_round: int) -
 
 async def run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
     checker, sites = await start_pool(pool, scenario, FAULTY_ROUND_COUNT)
+    checker.checks_names = True
     administrator, client = Process("admin", SITE_HOST), create_client(pool, "admin")
     injector = FaultInjector(pool, scenario.faults, lambda: administrator.start_task(abort_newest_round(client)))
 

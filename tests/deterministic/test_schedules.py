@@ -10,13 +10,22 @@ import pytest
 
 from tests.deterministic.mutations import MUTATIONS, REVERTED_FIXES
 from tests.deterministic.recovery.scenario import Absence, Command, DiskLoss, draw_recovery_scenario
-from tests.deterministic.scenario import FIRST_RECOVERY_SEED, PROFILES, draw_scenario, list_variants
+from tests.deterministic.scenario import (
+    FIRST_RECOVERY_SEED,
+    FIRST_REGION_SEED,
+    PROFILES,
+    REGION_LAYOUTS,
+    WRONG_RESULT_FAULTS,
+    draw_scenario,
+    list_variants,
+)
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.search import find_violation, search_seeds
 
 SCHEDULE_COUNT = 1000
 PART_COUNT = 4  # So that each part ends within the suite's timeout on two cores.
 MAX_SEARCH_LENGTH = 600
+REGION_SEEDS = range(FIRST_REGION_SEED, FIRST_REGION_SEED + 200)
 RECOVERY_SEEDS = range(FIRST_RECOVERY_SEED, FIRST_RECOVERY_SEED + 200)
 
 
@@ -25,6 +34,13 @@ def test_schedules_keep_every_promise(part_index):
     part_length = SCHEDULE_COUNT // PART_COUNT
     violations = search_seeds(range(part_index * part_length, (part_index + 1) * part_length))
     assert [f"seed {seed}: {violation}" for seed, violation in violations] == []
+
+
+def test_schedules_with_shared_regions_and_wrong_nodes_keep_every_promise():
+    scenarios = list(map(draw_scenario, REGION_SEEDS))
+    assert {"".join(item.regions) for item in scenarios} == {*REGION_LAYOUTS[3], *REGION_LAYOUTS[5]}
+    assert {fault.name for item in scenarios for fault in item.faults} >= set(WRONG_RESULT_FAULTS)
+    assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(REGION_SEEDS)] == []
 
 
 def test_recoveries_neither_fork_nor_lose_a_final_write():

@@ -53,6 +53,8 @@ class Host:
     damages_update_stripes: bool = False
     wrong_sum: bool = False  # One attribute for each ``InjectedFault``.
     wrong_verdicts: bool = False
+    flips_payload_bit: bool = False  # In each evaluation, which changes the measurements and the sum alike.
+    accepts_forgeries: bool = False
     disk: dict[BlobRef, bytes] = field(default_factory=dict)
     uploads: dict[str, bytearray] = field(default_factory=dict)
 
@@ -65,6 +67,7 @@ class World:
         self.nodes = [Host(index) for index in range(node_count)]
         self.hosts = [*self.nodes, Host(SITE_HOST)]  # So SITE_HOST is an index too.
         self.majority = node_count // 2 + 1
+        self.wrong_nodes: set[int] = set()  # They have had a fault that causes wrong results.
         self.cut_links: Counter[tuple[int, int]] = Counter()  # By source and destination.
         self.latency_s = self.random.choice([0.0005, 0.003, 0.015])
         self.payload_upload_s = self.answer_upload_s = 0.0  # If set, each body takes this long, a byte at a time.

@@ -6,6 +6,7 @@ The selection only divides the work. Safety rests on the signatures of two regio
 import asyncio
 from collections.abc import Collection, Mapping, Sequence
 from enum import IntEnum
+from statistics import mode
 from typing import NamedTuple
 
 import structlog
@@ -72,7 +73,11 @@ def select_evaluator(slot: Slot, node_indices: Sequence[int]) -> int:
 
 
 class CheckerSelection:
-    """One node's current selection. Once a round has a saved delta, all nodes follow the first one's selection."""
+    """One node's current selection.
+
+    Once a round has a saved delta, each node starts from the selection that most nodes have. So a node that returns
+    with an old one changes nothing, and a region that was replaced stays out until the round ends.
+    """
 
     def __init__(self, keys: NodeKeys, metadata: MetadataStore, view: RoundView, peers: Peers) -> None:
         self._keys, self._metadata, self._view, self._peers = keys, metadata, view, peers
@@ -163,7 +168,7 @@ class CheckerSelection:
             for index, heartbeat in available.items()
             if heartbeat.has_certified_key or self.region_count == 1
         }
-        ranked = rank_regions(candidates, next(filter(None, selections), ()))
+        ranked = rank_regions(candidates, mode([*filter(None, selections)] or [()]))
         regions = dict(list(ranked.items())[: self.region_count])
         nodes = tuple(sorted(index for indices in regions.values() for index in indices))
         if is_held:

@@ -1,0 +1,190 @@
+"""Two regions compute each verdict, and a third decides if they differ or one of them fails."""
+
+import asyncio
+import math
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.concurrency.timing import FAILOVER_S, SLOW_NODE_EXPIRY_S
+from coframe.node.rounds.cross_check import CrossCheck, compute_verdict_digest
+from coframe.node.state.ledger import Ledger
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.gate_config import Measurements
+from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.rounds import Verdict, select_accepted
+from coframe.protocol.signatures import merge_signatures
+from tests.deterministic.checker import Checker
+from tests.deterministic.evaluation import decode_delta
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.metadata import SimulatedMetadataStore
+from tests.deterministic.mutations import Edit, compile_edits
+from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.scenario import Behavior, Fault, Scenario
+from tests.deterministic.test_node_faults import ROUND_TIMEOUT_S, SEEDS, run_round
+from tests.deterministic.world import World, poll_until
+
+HONEST_COUNT = 8
+BEHAVIORS = (*(Behavior.HONEST,) * HONEST_COUNT, Behavior.FORGER)
+POLICY = RoundPolicy(1, interval_ms=0, deadline_ms=90_000, extension_ms=0, challenge_timeout_ms=3000)
+WRONG_VERDICT_FAULTS = ("wrong_verdicts", "flip_payload_bit", "accept_forgeries")
+
+
+def create_faults(name: str, node_indices, duration_s=math.inf, trigger="state_open", skipped_count=0) -> list[Fault]:
+    return [Fault(name, trigger, skipped_count, 0.0, duration_s, 0, False, index) for index in node_indices]
+
+
+def run_regions(seed: int, regions: str, faults=(), training_s=0.5, behaviors=BEHAVIORS, run_task=None):
+    """Return the report, the trace and the violation."""
+    world = World(seed, len(regions))
+    scenario = Scenario(
+        "", len(regions), 1, FORMAT_VERSION, POLICY, behaviors, tuple(faults), training_s, 2, tuple(regions)
+    )
+    report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S, run_task)
+    return report, world.trace, violation
+
+
+def require_right_round(report, violation) -> None:
+    assert violation is None
+    assert report.revision is not None
+    assert len(select_accepted(report.submissions)) == HONEST_COUNT
+
+
+def count_by_node(trace, name: str) -> Counter[int]:
+    return Counter(int(event.process[4]) for event in trace if event.name == name)
+
+
+def list_named_nodes(trace) -> set[int]:
+    return {event.fields["node"] for event in trace if event.name == "node_named"}
+
+
+def get_time(trace, name: str) -> float:
+    """Return the time of the last such event."""
+    return max(event.time_s for event in trace if event.name == name)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_checking_region_evaluates_each_delta_once_and_the_third_tests_itself(seed):
+    report, trace, violation = run_regions(seed, "aabbc", training_s=5)
+    require_right_round(report, violation)
+    counts = count_by_node(trace, "delta_evaluated")
+    assert (counts[0] + counts[1], counts[2] + counts[3], counts[4]) == (len(BEHAVIORS), len(BEHAVIORS), 1)
+    assert not count_by_node(trace, "delta_restored")
+    assert not list_named_nodes(trace)
+
+
+@pytest.mark.parametrize("name", WRONG_VERDICT_FAULTS)
+@pytest.mark.parametrize(("regions", "wrong_nodes"), [("abc", {0}), ("abc", {1}), ("aabbc", {0, 1}), ("aabbc", {2, 3})])
+def test_third_region_outvotes_a_wrong_one_at_once(name, regions, wrong_nodes):
+    report, trace, violation = run_regions(0, regions, create_faults(name, sorted(wrong_nodes)))
+    require_right_round(report, violation)
+    assert set() < list_named_nodes(trace) <= wrong_nodes
+    assert get_time(trace, "state_ended") - get_time(trace, "slot_answered") < 2
+
+
+@pytest.mark.parametrize("name", WRONG_VERDICT_FAULTS)
+def test_wrong_verdict_is_recorded_if_any_attestation_counts(name):
+    edit = Edit(CrossCheck, "_advance_result", {"signed.message == result.digest": "True"})
+    with replace_attributes(compile_edits([edit])):
+        violations = [run_regions(seed, "abc", create_faults(name, [0]))[2] for seed in SEEDS]
+    assert "promise 4" in [violation and violation.kind for violation in violations]
+
+
+def test_node_that_checks_nothing_is_named_by_its_self_test():
+    report, trace, violation = run_regions(0, "aabbc", create_faults("wrong_verdicts", [4]), training_s=5)
+    require_right_round(report, violation)
+    assert list_named_nodes(trace) == {4}
+
+
+def test_other_node_of_a_region_decides_if_the_third_region_is_lost():
+    faults = create_faults("wrong_verdicts", [0]) + create_faults("kill_node", [4])
+    report, trace, violation = run_regions(0, "aabbc", faults)
+    require_right_round(report, violation)
+    assert list_named_nodes(trace) == {0}
+
+
+@pytest.mark.parametrize(("wrong_s", "lost_s"), [(math.inf, 40), (40, math.inf)])
+def test_two_regions_that_differ_wait_for_the_third_or_for_the_end_of_the_error(wrong_s, lost_s):
+    faults = create_faults("flip_payload_bit", [0], wrong_s) + create_faults("kill_node", [2], lost_s)
+    report, trace, violation = run_regions(0, "abc", faults)
+    require_right_round(report, violation)
+    accepted = [event for event in trace if event.name == "slot_decided" and event.fields["verdict"] == "accepted"]
+    assert accepted[0].time_s > 40
+    assert list_named_nodes(trace) == {0}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("name", ["kill_node", "freeze_node", "isolate_node"])
+def test_lost_region_is_replaced_once_and_the_substitute_has_the_sum_before_the_close(name, seed):
+    faults = create_faults(name, [0, 1], 2 * FAILOVER_S, "slot_decided", 3)
+    report, trace, violation = run_regions(seed, "aabbc", faults, training_s=2.5 * SLOW_NODE_EXPIRY_S)
+    require_right_round(report, violation)
+    started_s = get_time(trace, "fault_started")
+    selections = [
+        (event.fields["nodes"], event.time_s - started_s)
+        for event in trace
+        if event.name == "checking_nodes_selected" and event.process == "node4/core"
+        if started_s < event.time_s < get_time(trace, "state_closed")
+    ]
+    assert selections[-1][0] == (2, 3, 4)
+    assert selections[-1][1] < FAILOVER_S
+    assert (
+        get_time([event for event in trace if event.process == "node4/core"], "delta_restored") < started_s + FAILOVER_S
+    )
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_region_with_slow_evaluations_delays_no_verdict_for_long(seed):
+    def draw_job_duration(world, process, function):
+        is_evaluation = getattr(function, "func", function).__name__.startswith("evaluate_")
+        return 20.0 if is_evaluation and process.host == 1 else world.draw_delay(0.01)
+
+    with replace_attributes([(World, "draw_job_duration", draw_job_duration)]):
+        report, trace, violation = run_regions(seed, "abc")
+    require_right_round(report, violation)
+    assert get_time(trace, "state_ended") - get_time(trace, "slot_answered") < 2 * FAILOVER_S
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_keys_that_rotate_during_a_round_refuse_no_delta(seed):
+    """Node 1 restarts after the rotations, and so finds only verdicts with revoked keys."""
+
+    async def rotate_keys(pool: SimulatedPool) -> None:
+        await poll_until(lambda: count_by_node(pool.world.trace, "delta_evaluated")[0] > 2, math.inf)
+        for node_index in range(3):
+            await pool.rotate_node_key(node_index, lag_s=0.3)
+        pool.kill_worker(1, "core")
+        pool.start_worker(1, "core")
+
+    report, trace, violation = run_regions(seed, "abc", training_s=10, run_task=rotate_keys)
+    require_right_round(report, violation)
+    evaluated_sites = [
+        item.fields["site"] for item in trace if (item.process, item.name) == ("node1/core", "delta_evaluated")
+    ]
+    assert evaluated_sites.count(evaluated_sites[0]) == 2
+    assert not list_named_nodes(trace)
+
+
+@pytest.mark.parametrize("signer_indices", [(), (0, 1)])
+@pytest.mark.parametrize("is_right", [False, True])
+def test_verdict_that_one_region_wrote_is_used_only_if_the_others_compute_it_too(signer_indices, is_right):
+    """The writer has the keys of both nodes of region a."""
+
+    async def write_verdict(pool: SimulatedPool) -> None:
+        ledger = Ledger(SimulatedMetadataStore(pool.etcd, 0))
+        while not (slots := [slot for slot in await ledger.list_slots(1) if slot.is_answered]):
+            await asyncio.sleep(0.01)
+        checksum = int(decode_delta(pool.disks.contents[slots[0].commitment.message.payload]).sum())
+        verdict = Verdict(None, Measurements(0, 0, 0, 0, weight=1 if is_right else 2, checksum=checksum))
+        decided, digest = replace(slots[0], verdict=verdict), compute_verdict_digest(slots[0], verdict)
+        if signatures := [pool.node_keys[index].signer.sign_message(digest) for index in signer_indices]:
+            decided = replace(decided, attestation=merge_signatures(signatures))
+        assert await ledger.swap_slot(slots[0], decided)
+
+    replacements = [(Checker, "_check_computed_verdict", lambda *_: None), (World, "draw_job_duration", lambda *_: 0.5)]
+    with replace_attributes(replacements):
+        report, trace, violation = run_regions(0, "aabbc", (), 0.5, BEHAVIORS[:2], write_verdict)
+    assert violation is None
+    assert (report is not None) == is_right
+    assert any(event.name == "verdict_not_verified" for event in trace) != is_right
