@@ -316,6 +316,9 @@ async def test_node_changes_certify_and_revoke_keys(pool: KeyPool, tmp_path: Pat
     assert await list_regions() == ["node-0", "north", "south"]
     assert [await pool.fetch_signer(index) for index in range(3)] == list_node_keys(await pool.run_json_command("keys"))
     await pool.run_round(2)
+    history = await fetch_history(pool.administrator)  # Two regions sign the revisions from before the growth too.
+    assert history.trust.key_set.message.checkpoint.revision == 1
+    assert [history.build_trust_root().verify_message(signed, 2).number for signed in history.revisions] == [0, 1, 2]
 
     await pool.cluster.stop_node(2)
     monkeypatch.setattr(key_changes, "OFFER_TIMEOUT_S", 1.0)

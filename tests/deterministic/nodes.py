@@ -20,6 +20,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.context import ApiContext
 from coframe.node.api.log_routes import follow_log
 from coframe.node.api.routing import Router
+from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.rewrites import RewriteError, raise_after_rewrite
@@ -42,7 +43,6 @@ from coframe.protocol.key_changes import (
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import ZERO_DIGEST
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, SigningKey
 from coframe.protocol.trust import PoolOrigin, TrustRoot
@@ -77,11 +77,11 @@ def get_signer(name: str) -> Signer:
 
 
 @cache
-def _get_trust_root(regions: tuple[str, ...]) -> TrustRoot:
+def _get_trust_root(regions: tuple[str, ...], genesis_hash: str) -> TrustRoot:
     """The data key is fixed, so that a seed gives the same run in every process."""
     root_keys = _get_private_keys("root")
     root = build_first_root(root_keys)
-    origin = PoolOrigin(hash_message(root.message), ZERO_DIGEST, ())
+    origin = PoolOrigin(hash_message(root.message), genesis_hash, ())
     node_keys = {index: _get_private_keys(f"node{index}").public_keys for index in range(len(regions))}
     with replace_attributes([(key_changes, "secrets", SimpleNamespace(token_hex=lambda size: "ab" * size))]):
         chain = build_first_chain(origin, root, root_keys, KeySetChange(node_keys, dict(enumerate(regions))))
@@ -134,15 +134,16 @@ class SimulatedPool:
             node_index=0, nodes=addresses, tls=False, evaluator_thread_count=scenario.evaluator_thread_count
         )
         urls = tuple(map(self._settings.get_api_url, range(scenario.node_count)))
-        self.trust_root = _get_trust_root(scenario.regions or tuple(map(get_default_region, range(len(urls)))))
+        config = replace(_get_config(scenario.format_version), rounds=scenario.policy)
+        self.genesis, blobs = build_genesis(PoolDefinition(config, b"assets", np.zeros(WEIGHT_COUNT, np.int32)))
+        regions = scenario.regions or tuple(map(get_default_region, range(len(urls))))
+        self.trust_root = _get_trust_root(regions, hash_message(self.genesis))
         self.node_keys = [NodeKeys(None, self.trust_root.pool_id) for _ in urls]  # Shared by a node's processes.
         self._private_keys = [_get_private_keys(f"node{index}") for index in range(len(urls))]
         for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
             keys.adopt_keys(self.trust_root, private_keys)
         self.identity = PoolIdentity(self.trust_root.pool_id, urls, None)
         self.administrator = Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
-        config = replace(_get_config(scenario.format_version), rounds=scenario.policy)
-        self.genesis, blobs = build_genesis(PoolDefinition(config, b"assets", np.zeros(WEIGHT_COUNT, np.int32)))
         for host in world.nodes:
             for blob, data in blobs.items():
                 self.disks.store_blob(host, blob, data)
@@ -228,7 +229,8 @@ class SimulatedPool:
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
-        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
+        signatures = SignatureCache(runtime, ledger, view, records, control)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
         with replace_attributes([(web, "Application", _RouteTable)]):
             routes = application.create_application(context, SimpleNamespace(record_request=lambda *_: None), ())
         routes.on_response_prepare.append(router.add_header)
@@ -240,4 +242,5 @@ class SimulatedPool:
             raise_after_rewrite(ledger, view),
             transfers.run(view, admission.count_payloads),
             router.run(),
+            signatures.run(),
         )

@@ -5,7 +5,8 @@ import pytest
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.client.transport import PoolClient
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import IntegrityError, RefusalError
+from coframe.protocol.signatures import merge_signatures
 from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 from tests.node.node_keys import load_node_keys
@@ -16,7 +17,10 @@ async def test_key_rotation_replaces_the_signing_key_on_a_stolen_node_disk(tmp_p
     credentials = create_pool(pool_path, build_untrained_definition(), 3)
     async with LocalCluster(pool_path), PoolClient(credentials) as client:
         head = (await client.get_head()).message
-        forged = load_node_keys(pool_path / "node-0").signer.sign_message(head)
+        signatures = [load_node_keys(pool_path / f"node-{index}").signer.sign_message(head) for index in range(2)]
+        with pytest.raises(IntegrityError, match="1 region, expected 2"):
+            await client.verify_signatures(signatures[0])
+        forged = merge_signatures(signatures)
         await client.verify_signatures(forged)
         await asyncio.to_thread(invoke_command, "pool", "rotate-node-key", "--credentials", pool_path / "admin")
         trust_root = await client.update_trust_root()
@@ -24,4 +28,4 @@ async def test_key_rotation_replaces_the_signing_key_on_a_stolen_node_disk(tmp_p
             trust_root = await client.update_trust_root()
         assert (await client.get_head()).message == head
     with pytest.raises(RefusalError, match="revoked"):
-        trust_root.verify_message(forged)
+        trust_root.verify_message(forged, region_count=1)

@@ -6,14 +6,17 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.client.trust_store import TrustStore
 from coframe.protocol.data_keys import DataKey
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
-from coframe.protocol.errors import IntegrityError, RefusalError
+from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root, build_next_chain
+from coframe.protocol.members import PoolIdentity
+from coframe.protocol.pool_log import Epoch, LogHead
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, merge_signatures, verify_message
 from coframe.protocol.trust import Checkpoint, PoolOrigin, RootStatement, TrustChain, TrustRoot, UnconfirmedRootError
-from tests.release.vectors import GENESIS
+from tests.release.vectors import GENESIS, RECEIPT, RECORD, RESULT
 
 ROOT, SECOND_ROOT, THIRD_ROOT, THIEF, NEW_NODE, SHARED, *NODES = (PrivateKeys(f"{byte:02x}" * 32) for byte in range(9))
 FIRST_CHANGE = KeySetChange({index: keys.public_keys for index, keys in enumerate(NODES)}, {0: "a", 1: "a", 2: "b"})
@@ -21,6 +24,7 @@ FIRST_ROOT = build_first_root(ROOT)
 ORIGIN = PoolOrigin(hash_message(FIRST_ROOT.message), hash_message(GENESIS), ("11" * 32,))
 CHAIN = build_first_chain(ORIGIN, FIRST_ROOT, ROOT, FIRST_CHANGE)
 TRUST_ROOT = TrustRoot(CHAIN.pool_id).adopt_chain(CHAIN)
+LOG_HEAD = LogHead(CHAIN.pool_id, Epoch(1, 0, "22" * 32), 1, "33" * 32, 0)
 
 
 def sign_message(message, *signers):
@@ -39,7 +43,7 @@ def build_root(*keys, number=2, previous=CHAIN.root, threshold=1):
 
 def test_certified_node_keys_sign_and_the_root_key_does_not():
     for keys in NODES:
-        assert TRUST_ROOT.verify_message(sign_message(GENESIS, keys)) == GENESIS
+        assert TRUST_ROOT.verify_message(sign_message(RECEIPT, keys)) == RECEIPT
     for keys in (ROOT, THIEF):
         with pytest.raises(RefusalError, match="has not certified"):
             TRUST_ROOT.verify_stored_message(sign_message(GENESIS, keys))
@@ -49,11 +53,13 @@ def test_certified_node_keys_sign_and_the_root_key_does_not():
 
 def test_revoked_key_signs_nothing_new_even_for_an_old_round():
     chain = build_next_chain(CHAIN, ROOT, KeySetChange({0: NEW_NODE.public_keys}))
-    trust_root, signed = TRUST_ROOT.adopt_chain(chain), sign_message(GENESIS, NODES[0])
+    trust_root, signed = TRUST_ROOT.adopt_chain(chain), sign_message(GENESIS, NODES[0], NODES[2])
     for verify in (trust_root.verify_message, partial(trust_root.verify_witness_message, is_recovering=True)):
         with pytest.raises(RefusalError, match="of node 0, which key set 2 revoked"):
             verify(signed)
-    assert trust_root.verify_stored_message(signed) == trust_root.verify_message(sign_message(GENESIS, NEW_NODE))
+    assert trust_root.verify_stored_message(signed) == trust_root.verify_message(
+        sign_message(GENESIS, NEW_NODE, NODES[2])
+    )
     assert trust_root.adopt_chain(CHAIN) is trust_root
 
 
@@ -65,7 +71,7 @@ def test_key_that_was_only_offered_verifies_no_stored_message():
 
 def test_keys_that_a_recovery_replaces_verify_its_log_until_the_next_change():
     chain = build_next_chain(CHAIN, ROOT, KeySetChange({0: NEW_NODE.public_keys}, is_recovering=True))
-    signed = sign_message(GENESIS, NODES[0])
+    signed = sign_message(GENESIS, NODES[0], NODES[2])
     assert TRUST_ROOT.adopt_chain(chain).verify_witness_message(signed, True) == GENESIS
     with pytest.raises(RefusalError, match="revoked"):
         TRUST_ROOT.adopt_chain(chain).verify_witness_message(signed, False)
@@ -73,10 +79,23 @@ def test_keys_that_a_recovery_replaces_verify_its_log_until_the_next_change():
         TRUST_ROOT.adopt_chain(build_next_chain(chain, ROOT, KeySetChange())).verify_witness_message(signed, True)
 
 
-def test_signatures_count_once_for_each_region():
-    with pytest.raises(RefusalError, match="keys of 1 regions, expected 2"):
-        TRUST_ROOT.verify_message(sign_message(GENESIS, NODES[0], NODES[1]), region_count=2)
-    assert TRUST_ROOT.verify_message(sign_message(GENESIS, NODES[0], NODES[2]), region_count=2) == GENESIS
+@pytest.mark.parametrize("message", [GENESIS, RECORD, RESULT, LOG_HEAD])
+def test_decision_needs_keys_of_two_regions(message):
+    for verify in (TRUST_ROOT.verify_message, partial(TRUST_ROOT.verify_witness_message, is_recovering=True)):
+        with pytest.raises(RefusalError, match="valid keys of 1 region, expected 2"):
+            verify(sign_message(message, NODES[0], NODES[1], THIEF))
+        assert verify(sign_message(message, NODES[0], NODES[2])) == message
+
+
+def test_invited_member_refuses_the_key_set_from_before_the_threshold_rose():
+    single = build_first_chain(ORIGIN, FIRST_ROOT, ROOT, KeySetChange({0: NODES[0].public_keys}))
+    grown = build_next_chain(single, ROOT, KeySetChange({1: NODES[1].public_keys}))
+    (administrator := TrustStore(PoolIdentity(CHAIN.pool_id, (), None), None, lambda: None)).adopt_chain(grown)
+    site = TrustStore(administrator.update_identity(PoolIdentity(CHAIN.pool_id, (), None)), None, lambda: None)
+    with pytest.raises(UnavailableError, match="key set 1, expected at least 2"):
+        site.adopt_chain(single)
+    site.adopt_chain(grown)
+    assert site.trust_root.region_threshold == 2
 
 
 def test_verifier_follows_two_root_rotations_in_one_step():

@@ -159,6 +159,7 @@ async def test_three_nodes_and_their_site_daemons_continue_the_chain(tmp_path):
         status = await programs.run_pool_command(RELEASE, "status")
         assert [(node["release"], node["has_certified_key"]) for node in status["nodes"]] == [(RELEASE, True)] * 3
         results = await client.list_results()
+        assert (client.trust_root.region_threshold, client.trust_root.checkpoint.revision) == (2, 1)
         reports = [await client.download_message(item.message.report, RoundReport) for item in results]
         old, new = [await client.download_message(report.record.config, PoolConfig) for report in reports[:2]]
         for name in ("model", "recipe", "rounds", "assets", "withheld", "delta_access"):

@@ -13,8 +13,8 @@ import msgspec
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.transport import PoolClient
-from coframe.protocol.encoding import encode_message
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.key_changes import (
     FIRST_ROOT_PATH,
     KEY_REQUESTS_PATH,
@@ -28,9 +28,10 @@ from coframe.protocol.key_changes import (
 )
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, merge_signatures
-from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, RootStatement, TrustChain
+from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, Checkpoint, RootStatement, TrustChain
 
 OFFER_TIMEOUT_S = 15.0
+CHECKPOINT_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.05
 
 
@@ -71,6 +72,23 @@ def _check_chain_limits(chain: TrustChain) -> None:
         )
 
 
+def needs_checkpoint(chain: TrustChain) -> bool:
+    return chain.key_set.message.region_threshold > 1 and not chain.key_set.message.checkpoint
+
+
+async def _fetch_checkpoint(client: PoolClient) -> Checkpoint:
+    """Wait until the newest revision is final, since the nodes serve no other."""
+    status = await client.get_round()
+    if status.record is None:
+        return Checkpoint(0, hash_message((await client.list_revisions(0, 1))[0].message), None)
+    record = status.record.message
+    if status.phase != "ended":
+        return Checkpoint(record.parent_revision, record.parent_hash, hash_message(record))
+    while not (results := await client.list_results(record.round_number, 1)):
+        await asyncio.sleep(POLL_INTERVAL_S)
+    return Checkpoint(results[0].message.head_revision, results[0].message.head_hash, hash_message(record))
+
+
 class RootSession:
     """``chain`` is the pool's, and the root key's file has it too."""
 
@@ -101,6 +119,19 @@ class RootSession:
         self._file.save_record(RootKeyRecord((self.root_keys.seed,), chain))
         self._client.credentials.trust_store.adopt_chain(chain)
 
+    async def sign_checkpoint(self) -> None:
+        """After a rise of the threshold, vouch for the history that one region has signed. A later session retries."""
+        if needs_checkpoint(self.chain) and not self.status.is_recovering:
+            try:
+                async with asyncio.timeout(CHECKPOINT_TIMEOUT_S):
+                    # Once the chain has its log entry, no write with one region's signature can commit.
+                    await self._client.request("PUT", TRUST_PATH, object, self.chain)
+                    checkpoint = await _fetch_checkpoint(self._client)
+            except (TimeoutError, UnavailableError):
+                return
+            self.status = await fetch_key_status(self._client)
+            await self.apply_change(KeySetChange(checkpoint=checkpoint))
+
     def check_node_indices(self, node_indices: Collection[int]) -> None:
         if unknown := sorted(index for index in node_indices if index >= self.status.node_count):
             raise CoframeError(f"the pool has no nodes {unknown}; its indices are 0 to {self.status.node_count - 1}")
@@ -124,6 +155,7 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
             session.status = await fetch_key_status(client)
         session.confirm_chain(chain)
         yield session
+        await session.sign_checkpoint()
 
 
 async def rotate_node_keys(client: PoolClient, root_key_path: Path, node_indices: Collection[int] = ()) -> TrustChain:

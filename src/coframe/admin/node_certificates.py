@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
-from coframe.admin.key_changes import fetch_key_status, open_root_session, request_node_keys
+from coframe.admin.key_changes import fetch_key_status, needs_checkpoint, open_root_session, request_node_keys
 from coframe.client.transport import PoolClient
 from coframe.protocol.key_changes import KeySetChange, KeyStatus
 
@@ -34,7 +34,8 @@ async def update_node_certificates(
     ``regions`` are those of added nodes. With None, a node that returns after a cancelled removal keeps its region.
     The root key is read only if the key set changes.
     """
-    if _plan_change(await fetch_key_status(client), regions or {}) is None:
+    status = await fetch_key_status(client)
+    if _plan_change(status, regions or {}) is None and not (status.chain and needs_checkpoint(status.chain)):
         return
     async with open_root_session(client, root_key_path) as session:
         if (change := _plan_change(session.status, regions or {})) is None:

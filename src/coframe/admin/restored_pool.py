@@ -4,7 +4,7 @@ import dataclasses
 import secrets
 import shutil
 from collections.abc import Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from msgspec import UNSET
@@ -39,7 +39,7 @@ from coframe.node.state.initial_records import InitialRecords, write_initial_rec
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.encoding import Message, encode_message
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_log import LogSegment, WitnessLog
@@ -69,9 +69,16 @@ def _choose_administrator(members: Collection[Member], credentials: Credentials)
     return dataclasses.replace(credentials, key=key), Member(credentials.name, Role.ADMINISTRATOR, key.public_key)
 
 
-def _choose_log(backup: Backup, stored: WitnessLog) -> LogSegment | None:
-    """Return the later of the backup's log and the administrator's. The sites may supply a still later one."""
-    logs = [backup.manifest.log or None, stored.head and LogSegment(stored.head, stored.entries)]
+def _choose_log(backup: Backup, stored: WitnessLog, trust_root: TrustRoot) -> LogSegment | None:
+    """Return the later of the backup's log and the administrator's. The sites may supply a still later one.
+
+    The backup's key set may precede a rise of the threshold, so ``trust_root`` decides whether its log counts.
+    """
+    logs = [stored.head and LogSegment(stored.head, stored.entries)]
+    if backup.manifest.log is not UNSET:
+        with suppress(RefusalError):
+            trust_root.verify_stored_message(backup.manifest.log.head, trust_root.region_threshold)
+            logs.insert(0, backup.manifest.log)
     return max(
         (log for log in logs if isinstance(log, LogSegment)), key=lambda log: log.head.message.position, default=None
     )
@@ -114,7 +121,9 @@ def build_initial_records(
     results = [signed.message for signed in manifest.history.results]
     head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None
     messages: dict[str, Message] = {
-        ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result),
+        ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result).with_signatures(
+            [manifest.history.revisions[-1], *manifest.history.results[-1:]]
+        ),
         ledger.SETTINGS_KEY: manifest.settings,
         **{ledger.format_numbered_key(ledger.REVISION_PREFIX, item.number): item for item in revisions},
         **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
@@ -196,7 +205,9 @@ def restore_pool(
     credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
-    initial_records = build_initial_records(backup, _choose_log(backup, stored_log), administrator, expired_round)
+    initial_records = build_initial_records(
+        backup, _choose_log(backup, stored_log, trust_root), administrator, expired_round
+    )
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))

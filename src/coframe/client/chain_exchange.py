@@ -33,6 +33,8 @@ async def exchange_chains(attempt: Attempt, store: TrustStore, reply: object) ->
         chain = await attempt.send_request(Request("GET", TRUST_PATH, CHAIN_REPLY_TYPE))
         try:
             store.adopt_chain(chain)
+        except UnavailableError:
+            raise
         except RefusalError as error:
             raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
         if node_version > store.trust_root.trust_version:  # Another worker of the node has sent the chain.

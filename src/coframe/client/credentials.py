@@ -8,6 +8,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.client.trust_store import TrustStore
@@ -106,7 +107,7 @@ def confirm_root(credentials: Credentials, chain: TrustChain, fingerprint: str) 
     if (directory := credentials.directory) is not None:
         with lock_credentials(directory):
             stored = load_credentials(directory)
-            identity = replace(stored.identity, root_fingerprint=fingerprint)
+            identity = replace(stored.identity, root_fingerprint=fingerprint, key_set_number=UNSET)
             save_credentials(directory, Credentials(identity, stored.name, stored.key))
     credentials.trust_store.trust_root = dataclasses.replace(credentials.trust_root, fingerprint=fingerprint)
     credentials.trust_store.adopt_chain(chain)

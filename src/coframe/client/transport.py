@@ -309,10 +309,13 @@ class PoolClient:
         return status
 
     async def verify_signatures(self, *messages: Signed[Any] | None) -> None:
-        """Raise ``IntegrityError`` unless keys that are valid now signed ``messages``."""
-        for signed in messages:
-            if signed is not None:
+        """Raise ``IntegrityError`` and leave the node, unless enough keys that are valid now signed ``messages``."""
+        try:
+            for signed in filter(None, messages):
                 verify_node_signature(self.credentials.trust_store, signed)
+        except IntegrityError:
+            self.connection.leave_node(self.connection.node_index)
+            raise
 
 
 def _build_commitment_request(commitment: Signed[Commitment]) -> Request:

@@ -37,7 +37,9 @@ class TrustStore:
     ) -> None:
         """``read_fingerprint`` returns the root that the member's operator has confirmed since."""
         self.directory, self._read_fingerprint = directory, read_fingerprint
-        self.trust_root = TrustRoot(identity.pool_id, identity.root_fingerprint or None)
+        self.trust_root = TrustRoot(
+            identity.pool_id, identity.root_fingerprint or None, min_key_set_number=identity.key_set_number or 0
+        )
         self._load_chain()
 
     def _load_chain(self) -> None:
@@ -76,8 +78,12 @@ class TrustStore:
         return newest if configured and newest and _has_same_subject(configured, newest) else configured
 
     def update_identity(self, identity: PoolIdentity) -> PoolIdentity:
-        """Return ``identity`` with the newest root and API authority, for a client that has no chain yet."""
+        """Return ``identity`` with the newest root, key set and API authority, for a client that has no chain yet."""
         if (chain := self.trust_root.chain) is None:
             return identity
-        ca_certificate = self.get_ca_certificate(identity.ca_certificate)
-        return replace(identity, ca_certificate=ca_certificate, root_fingerprint=chain.list_fingerprints()[-1])
+        return replace(
+            identity,
+            ca_certificate=self.get_ca_certificate(identity.ca_certificate),
+            root_fingerprint=chain.list_fingerprints()[-1],
+            key_set_number=chain.key_set.message.number,
+        )

@@ -102,3 +102,13 @@ async def map_concurrently(
     if errors:
         raise errors[min(errors)]
     return [results[index] for index in range(len(items))]
+
+
+async def map_in_slices(function: Callable[[T], ResultT], items: Sequence[T], slice_size: int = 64) -> list[ResultT]:
+    """Apply ``function`` on the event loop, and let other tasks run after each ``slice_size`` items."""
+    results = []
+    for count, item in enumerate(items, 1):
+        results.append(function(item))
+        if count % slice_size == 0:
+            await asyncio.sleep(0)
+    return results

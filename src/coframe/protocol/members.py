@@ -46,6 +46,7 @@ class PoolIdentity(Message, frozen=True):
     ca_certificate: str | None  # PEM; None if the pool runs without TLS.
     version: Literal[1] = 1
     root_fingerprint: Digest | UnsetType = UNSET  # Of a root that the pool's trust chain must contain.
+    key_set_number: PositiveCount | UnsetType = UNSET  # The oldest key set of that root that the client accepts.
 
 
 class KeyChange(Message, frozen=True):

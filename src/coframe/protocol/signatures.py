@@ -1,7 +1,7 @@
 """Ed25519 signatures on messages."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
@@ -64,6 +64,12 @@ class Signer:
 def get_signatures(signed: Signed[Any], default_signer: str = "") -> dict[str, str]:
     """Return the unverified signatures by public key."""
     return (signed.other_signatures or {}) | {signed.signer or default_signer: signed.signature}
+
+
+def attach_signatures(message: MessageT, signatures: Mapping[str, str]) -> Signed[MessageT]:
+    """The inverse of ``get_signatures``."""
+    (signer, signature), *others = signatures.items()
+    return Signed(message, signature, signer, dict(others) or UNSET)
 
 
 def merge_signatures(items: Sequence[Signed[MessageT]]) -> Signed[MessageT]:

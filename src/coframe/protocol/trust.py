@@ -13,7 +13,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, hash_message
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.sealing import PublicKeys
 from coframe.protocol.signatures import MessageT, Signed, TrustVersion, list_signers
 
@@ -21,6 +21,8 @@ TRUST_PATH = "/v1/trust"
 MAX_CHAIN_SIZE = 3 << 20  # One metadata record.
 MAX_ROOT_COUNT = 1024
 REGION_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+# The messages that can change a site's model. A recovery adopts the members and the settings with a log's head.
+DECISION_DOMAINS = frozenset({"Revision", "RoundRecord", "RoundResult", "LogHead"})
 
 RegionName = Annotated[str, msgspec.Meta(pattern=REGION_PATTERN)]
 
@@ -82,7 +84,7 @@ class KeySet(HashedMessage, frozen=True):
     sealed_secrets: dict[Digest, bytes]  # A ``KeySetSecrets`` for each root key and node key, by signing key.
     # Keys that were replaced while the pool recovered. They signed the log that the sites hold.
     recovery_keys: tuple[Digest, ...] = ()
-    region_threshold: PositiveCount = 1  # The ``region_count`` that a decision of the pool needs.
+    region_threshold: PositiveCount = 1  # How many regions must sign a message of ``DECISION_DOMAINS``.
     checkpoint: Checkpoint | UnsetType = UNSET  # UNSET at a threshold of 1, and in the key set that raises it.
     version: Literal[5] = 5
 
@@ -164,6 +166,7 @@ class TrustRoot:
     pool_id: str
     fingerprint: str | None = None  # Of a root that every chain must contain.
     chain: TrustChain | None = None  # Set it with ``adopt_chain``.
+    min_key_set_number: int = 0  # Of the root with ``fingerprint``. An earlier key set may have a lower threshold.
 
     @staticmethod
     def from_confirmed_chain(pool_id: str, chain: TrustChain | None) -> "TrustRoot":
@@ -177,6 +180,10 @@ class TrustRoot:
     @property
     def region_threshold(self) -> int:
         return self.chain.key_set.message.region_threshold if self.chain else 1
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        return (self.chain.key_set.message.checkpoint or None) if self.chain else None
 
     def get_region(self, node_index: int) -> str:
         """Return the empty string for a node that the key set does not list."""
@@ -199,6 +206,8 @@ class TrustRoot:
             raise _refuse_chain(f"its roots do not continue root {len(known)}, with fingerprint {known[-1]}")
         if self.fingerprint not in (None, *fingerprints):
             raise _refuse_chain(f"none of its roots has the fingerprint {self.fingerprint}")
+        if self.fingerprint == fingerprints[-1] and (number := chain.key_set.message.number) < self.min_key_set_number:
+            raise UnavailableError(f"the node has key set {number}, expected at least {self.min_key_set_number}")
         _check_roots(chain)
         if chain.key_set.message.root_hash != fingerprints[-1]:
             raise _refuse_chain(f"its key set is not of root {chain.root.number}")
@@ -207,12 +216,16 @@ class TrustRoot:
             raise UnconfirmedRootError
         return TrustRoot(self.pool_id, self.fingerprint, chain)
 
-    def verify_message(self, signed: Signed[MessageT], region_count: int = 1) -> MessageT:
+    def _get_region_count(self, message: HashedMessage) -> int:
+        return self.region_threshold if message.hash_domain in DECISION_DOMAINS else 1
+
+    def verify_message(self, signed: Signed[MessageT], region_count: int | None = None) -> MessageT:
         """Verify a message from the network: keys of ``region_count`` regions that are valid now must have signed it.
 
-        A revoked key can claim any round or time, so none of its signatures counts.
+        By default that is the threshold for a decision, and 1 for any other message. A revoked key can claim any round
+        or time, so none of its signatures counts.
         """
-        return self._verify_regions(signed, lambda _: False, region_count)
+        return self._verify_regions(signed, lambda _: False, region_count or self._get_region_count(signed.message))
 
     def verify_stored_message(self, signed: Signed[MessageT], region_count: int = 1) -> MessageT:
         """Verify a message that passed ``verify_message`` earlier, or that a hash ties to such a message."""
@@ -221,7 +234,7 @@ class TrustRoot:
     def verify_witness_message(self, signed: Signed[MessageT], is_recovering: bool) -> MessageT:
         """Verify a message that a site returns to the nodes. Those of a recovering pool may all have new keys."""
         earlier_keys = self.chain.key_set.message.recovery_keys if self.chain and is_recovering else ()
-        return self._verify_regions(signed, lambda key: key in earlier_keys, 1)
+        return self._verify_regions(signed, lambda key: key in earlier_keys, self._get_region_count(signed.message))
 
     def verify_root_message(self, signed: Signed[MessageT], admits_earlier_roots: bool = False) -> MessageT:
         """Verify a message of the root. Admit earlier roots only if a node's valid signature covers the message."""
@@ -254,7 +267,9 @@ class TrustRoot:
         if (count := len(set(regions.values()) - {None})) >= region_count:
             return signed.message
         causes = [self._describe_invalid_key(key) for key in sorted(regions) if regions[key] is None]
-        cause = "; ".join(causes) or f"keys of {count} regions, expected {region_count}"
+        if count:
+            causes.append(f"valid keys of {count} region{'s' * (count > 1)}, expected {region_count}")
+        cause = "; ".join(causes)
         raise RefusalError(Reason.INVALID_SIGNATURE, f"the {signed.message.hash_domain} is signed by {cause}")
 
     def _describe_invalid_key(self, public_key: str) -> str:

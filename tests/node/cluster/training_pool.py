@@ -43,6 +43,7 @@ class TrainingPool(AsyncExitStack):
         quorum: int,
         addresses: Sequence[NodeAddress] | None = None,
         options: NodeOptions | None = None,
+        regions: Sequence[str] = (),
     ) -> None:
         super().__init__()
         rounds = RoundPolicy(quorum, interval_ms=0, deadline_ms=300_000, extension_ms=0)
@@ -54,7 +55,7 @@ class TrainingPool(AsyncExitStack):
         options = options or NodeOptions(api_worker_count=1, evaluator_thread_count=1)
         self.directory = directory
         self.credentials = create_pool(
-            directory, definition, node_count, addresses=addresses, options=options, last_round=0
+            directory, definition, node_count, addresses=addresses, options=options, last_round=0, regions=regions
         )
         self.administrator = PoolClient(self.credentials, ClientOptions(retry_timeout_s=90))
         self.push_async_callback(self.administrator.close)

@@ -1,4 +1,4 @@
-"""Endpoints that read the chain and its blobs. Headers are signed as they are served, so only after they commit."""
+"""Endpoints that read the chain and its blobs. A header is served only once it is final."""
 
 import asyncio
 from contextlib import AsyncExitStack
@@ -38,7 +38,7 @@ def _get_page(call: Call) -> tuple[int, int]:
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
     await call.context.ledger.log.require_known_head()
     head = await call.context.ledger.find_final_head(await call.context.view.refresh())
-    return call.context.runtime.keys.signer.sign_message(head)
+    return await call.context.signatures.get_signed(head)
 
 
 async def get_next_round(call: Call, caller: Member) -> NextRound:
@@ -61,7 +61,7 @@ async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
     revisions = await call.context.ledger.list_revisions(start, limit)
     final_number = await call.context.ledger.log.limit_to_final(revisions[-1].number if revisions else 0)
     revisions = [revision for revision in revisions if revision.number <= final_number]
-    return list(map(call.context.runtime.keys.signer.sign_message, revisions))
+    return await call.context.signatures.list_signed(revisions)
 
 
 async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
@@ -70,7 +70,7 @@ async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
     results = await call.context.ledger.list_results(max(start, 1), limit)
     final_number = await call.context.ledger.log.limit_to_final(results[-1].head_revision if results else 0)
     results = [result for result in results if result.head_revision <= final_number]
-    return list(map(call.context.runtime.keys.signer.sign_message, results))
+    return await call.context.signatures.list_signed(results)
 
 
 async def get_blob(call: Call, member: Member) -> web.StreamResponse:

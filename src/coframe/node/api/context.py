@@ -8,6 +8,7 @@ from functools import cached_property
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
 from coframe.node.api.delta_reads import DeltaReads
+from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rate_limits import (
     DownloadQueue,
@@ -38,6 +39,7 @@ class ApiContext:
     membership: Membership
     admission: Admission
     transfers: TransferMonitor
+    signatures: SignatureCache
     started_at: float = field(default_factory=lambda: time.monotonic())
     limits: MemberLimits = field(default_factory=MemberLimits)
     downloads: DownloadQueue = field(default_factory=DownloadQueue)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import build_reply
+from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -15,8 +16,6 @@ from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import MAX_CHAIN_SIZE, TRUST_PATH, RootStatement, TrustChain, UnconfirmedRootError
-
-LOGGED_VERSION_KEY = "key_log/version"
 
 
 async def get_chain(context: ApiContext, _: web.Request) -> web.Response:
@@ -47,9 +46,9 @@ async def put_chain(call: Call, member: Member | None) -> None:
 
 async def _log_change(context: ApiContext, chain: TrustChain) -> None:
     """Append one entry for each chain. Its signature makes every witness fetch the chain at once."""
-    logged, version = await context.runtime.metadata.get(LOGGED_VERSION_KEY), encode_message(chain.trust_version)
+    logged, version = await context.runtime.metadata.get(LOGGED_TRUST_VERSION_KEY), encode_message(chain.trust_version)
     if logged != version:
-        expected, puts = {LOGGED_VERSION_KEY: logged}, {LOGGED_VERSION_KEY: version}
+        expected, puts = {LOGGED_TRUST_VERSION_KEY: logged}, {LOGGED_TRUST_VERSION_KEY: version}
         events = [describe_key_change(chain)]
         await context.ledger.log.transact(
             expected, puts, event="keys_changed", events=events, is_allowed_in_recovery=True

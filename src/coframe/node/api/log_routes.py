@@ -11,6 +11,7 @@ from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import send_buffer
+from coframe.node.keys.history_checker import build_log_head
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
 from coframe.node.recovery.pool_log import LostEntryError
@@ -23,7 +24,6 @@ from coframe.protocol.pool_log import (
     Epoch,
     EpochClaim,
     LogEntry,
-    LogHead,
     LogSegment,
     LogUpdate,
     WitnessReport,
@@ -141,7 +141,7 @@ async def _encode_update(context: ApiContext, report: WitnessReport, state: LogS
         claim = signer.sign_message(EpochClaim(pool_id, mode.epoch))
         if not state.is_serving:
             return encode_message(LogUpdate(claim, None, True, is_log_requested, state.get_needs()))
-        head = signer.sign_message(LogHead(pool_id, mode.epoch, tail.index, tail.entry_hash, state.final_index))
+        head = await context.signatures.get_signed(build_log_head(pool_id, state))
         return encode_message(LogUpdate(claim, LogSegment(head, tuple(entries)), needs=state.get_needs()))
 
     return await context.log_updates.get_result((state.sequence, len(entries), is_log_requested, signer), encode_update)

@@ -19,14 +19,13 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
     await call.wait_until(lambda: view.state.round_number > after)
-    record = view.state.record
+    record, phase = view.state.record, view.state.phase
     if record is None:
-        return RoundStatus(None, view.state.phase, 0)
+        return RoundStatus(None, phase, 0)
     if not member.is_reader and record.get_history().penalties:
         return RoundStatus(None, "ended", 0)  # A stored record of version 2 names penalized sites.
-    remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
-    signed_record = call.context.runtime.keys.signer.sign_message(record)
-    return RoundStatus(signed_record, view.state.phase, max(0, remaining_ms) if view.state.phase == "open" else 0)
+    remaining_ms = max(0, record.deadline_ms - round(1000 * view.round_age_s)) if phase == "open" else 0
+    return RoundStatus(await call.context.signatures.get_signed(record), phase, remaining_ms)
 
 
 async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
@@ -69,7 +68,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
 async def post_abort(call: Call, member: Member) -> Signed[RoundResult]:
     result = await abort_round(call.context.ledger, call.context.records, _get_round_number(call), member.name)
     await call.context.ledger.log.require_final(result.head_revision)  # The round may have published first.
-    return call.context.runtime.keys.signer.sign_message(result)
+    return await call.context.signatures.get_signed(result)
 
 
 def _get_round_number(call: Call) -> int:
@@ -108,11 +107,10 @@ async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response
     ended = await context.records.get_ended_round(context.view.state, round_number)
     if not await _wait_for_finality(call, ended.result.head_revision, deadline - time.monotonic()):
         return web.Response(status=204)
-    signer = context.runtime.keys.signer
     submission, revision = ended.submissions.get(member.name), ended.report.revision
     return RoundOutcome(
-        signer.sign_message(ended.result),
-        signer.sign_message(revision) if revision else None,
+        await context.signatures.get_signed(ended.result),
+        await context.signatures.get_signed(revision) if revision else None,
         context.admission.build_saved_status(submission.commitment.message, submission.verdict) if submission else None,
     )
 

@@ -69,6 +69,8 @@ def extend_head(head: Revision, headers: Iterable[Revision]) -> Revision:
 
 def extend_unlogged_head(head: Revision, headers: Iterable[Revision]) -> Revision:
     """Only a release without a log can have published a revision that the adopted log does not name."""
+    if head.version >= FIRST_LOGGED_VERSION:
+        return head
     return extend_head(head, (header for header in headers if header.version < FIRST_LOGGED_VERSION))
 
 
@@ -227,6 +229,7 @@ class ChainPlanner:
             lost_rounds = range(len(kept_results) + 1, max(target.round_number, target.head.round_number) + 1)
             # Sites hold the real record of the last round, and would take another one for a reissued round.
             state = RoundState("ended", target.head, target.record, None, target.opened_at_ms, result=last_result)
+            state = replace(state, signatures=(stored.signatures or {}) | (target.signatures or {})).with_signatures(())
 
         carryover = await self._ledger.get_carryover()
         if carryover is None or carryover.round_number not in lost_rounds:

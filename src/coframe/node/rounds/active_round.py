@@ -20,6 +20,7 @@ from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.control import ControlClient
 from coframe.node.http_buffers import build_reply
+from coframe.node.keys.history_checker import require_endorsed_record
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
@@ -182,6 +183,7 @@ class RoundFollower:
 
     async def _prepare_round(self, state: RoundState) -> ActiveRound:
         record, round_number = state.require_record(), state.round_number
+        require_endorsed_record(self._keys.trust_root, state)
         roster = await self._records.get_roster(record.roster)
         context = await self._loader.load_context(await self._records.get_private_record(state), state.secret or "")
         spare_sum, self._spare_sum = self._spare_sum, None

@@ -1,39 +1,36 @@
-"""Decides whether the next round can open, and builds its record."""
+"""Decides whether the next round can open, and opens it with the signatures of two regions."""
 
 import asyncio
 import logging
 import secrets
 from collections.abc import Callable
+from typing import NoReturn
 
 import structlog
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.shares import select_shares
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.formats import get_round_format
-from coframe.formats.budget import compute_round_budget, describe_shortening
+from coframe.formats.budget import describe_shortening
 from coframe.model.layout import get_parameter_count
+from coframe.node.control import ControlClient
+from coframe.node.keys.cosigning import list_cosigners, merge_regions, request_from_any
 from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.record_builder import PROPOSAL_PATH, Proposal, RecordBuilder, describe_roster
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
-from coframe.node.state.base_converter import BaseConverter
 from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.challenges import derive_challenge_key
-from coframe.protocol.encoding import encode_message, hash_message
-from coframe.protocol.errors import CoframeError
-from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.members import Member
-from coframe.protocol.organizations import build_affiliations, count_organizations
+from coframe.protocol.organizations import count_organizations
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundRecord, build_pre_revert_state, hash_round_secret
-from coframe.protocol.standings import select_roster_sites
+from coframe.protocol.rounds import RoundRecord
+from coframe.protocol.signatures import Signed
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -51,6 +48,8 @@ class Opener:
         ledger: Ledger,
         view: RoundView,
         records: Records,
+        builder: RecordBuilder,
+        control: ControlClient,
         peers: Peers,
         notify: Callable[[], None],
     ) -> None:
@@ -58,7 +57,8 @@ class Opener:
         self._ledger = ledger
         self._view = view
         self._records = records
-        self._converter = BaseConverter(runtime)
+        self._builder = builder
+        self._control = control
         self._peers = peers
         self._notify = notify
         self._settings: PoolSettings | None = None
@@ -149,57 +149,18 @@ class Opener:
         if (damage := await describe_damage(self._runtime.metadata)) is not None:
             self._report_blocking_cause(damage, is_error=True)
             return None
-        config = await self._records.get_config(settings.config)
-        report = await self._records.get_latest_report(state)
-        standings = report.standings if report else {}
-        rules = get_round_format(config.version).records
+        config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
         membership_version = await self._ledger.get_membership_version()
-        sites = select_roster_sites(await self._ledger.list_members(), standings, round_number)
-        public_keys = {site.name: site.public_key for site in sites if site.public_key is not None}
-        data_key = self._runtime.keys.data_key
-        roster = rules.build_roster(public_keys, data_key, build_affiliations(sites, data_key))
-        roster_blob = describe_blob(BlobKind.RECORD, 0, encode_message(roster))
-        if report is None or report.record.roster != roster_blob:
+        roster = await self._builder.build_roster(state, settings, await self._ledger.list_members())
+        if report is None or report.record.roster != describe_roster(roster):
             await self._records.store_message(roster)
         reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)
-        history = report.get_next_history() if report else GateHistory()
-        if settings.revert_to is not None:
-            base = best = await self._records.get_revision(state, settings.revert_to)
-            if report is not None:
-                was_revert = bool(report.record.is_revert) if rules.records_reverts else state.is_revert
-                history = report.get_revert_history(base.number, was_revert)
-        else:
-            best = await self._records.get_revision(state, report.best_revision if report else 0)
-            base = best if history.reverts_to_best else state.head
         secret = secrets.token_hex(32)
-        record = RoundRecord(
-            pool=self._runtime.identity.pool_id,
-            round_number=round_number,
-            parent_revision=state.head.number,
-            parent_hash=hash_message(state.head),
-            base_revision=base.number,
-            base_weights=base.weights,
-            best_revision=best.number,
-            best_weights=best.weights,
-            config=settings.config,
-            roster=roster_blob,
-            quorum=config.rounds.compute_quorum(roster.organization_count),
-            deadline_ms=compute_round_budget(config).deadline_ms,
-            secret_hash=hash_round_secret(secret),
-            challenge_key=derive_challenge_key(config.version, secret),
-            version=config.version,
-            node_urls=self._runtime.identity.node_urls,
-            history=replace(history, shares=select_shares(config, history)),
-        )
-        record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
+        record = await self._builder.build_record(state, settings, roster, secret)
+        signed = await self._gather_signatures(Proposal(record, secret))
         is_revert = settings.revert_to is not None
-        best = base if record.best_revision == base.number else best  # A conversion replaces it.
-        record = rules.record_revert(record, state.head, best, build_pre_revert_state(report) if is_revert else UNSET)
-        if not is_revert:
-            published = report.revision if report else None
-            previous_update = get_round_format(config.version).combining.select_previous_update(published, record)
-            record = replace(record, previous_update=previous_update)
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
+        opened = replace(opened, signatures=state.signatures).with_signatures([signed])
         if not await self._ledger.open_round(state, opened, settings, membership_version):
             return None
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
@@ -208,6 +169,25 @@ class Opener:
         if (notice := describe_shortening(config)) is not None:
             logger.info("round_policy_shortened", round=round_number, notice=notice)
         return opened
+
+    async def _gather_signatures(self, proposal: Proposal) -> Signed[RoundRecord] | None:
+        """Return None in a pool of one region, whose API workers sign what is stored."""
+        keys = self._runtime.keys
+        if keys.trust_root.region_threshold == 1:
+            return None
+
+        async def wait_for_loss(node_index: int) -> NoReturn:
+            while node_index in self._peers.get_available_nodes():  # A slow node may be its region's only one.
+                await self._peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            raise UnavailableError(f"node {node_index} is unavailable")
+
+        async def request_signature(node_index: int) -> Signed[RoundRecord]:
+            call = self._control.call(node_index, PROPOSAL_PATH, Signed[RoundRecord], proposal)
+            reply = await run_until_first(call, wait_for_loss(node_index))
+            return merge_regions(keys.trust_root, [keys.signer.sign_message(proposal.record), reply])
+
+        cosigners = list_cosigners(keys.trust_root, self._peers.node_index, self._peers.get_available_nodes())
+        return await request_from_any(cosigners, request_signature)
 
 
 def get_local_bytes(config: PoolConfig, storage: StorageOptions) -> int:

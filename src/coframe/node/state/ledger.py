@@ -26,6 +26,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import (
     Count,
     Digest,
+    HashedMessage,
     Message,
     RoundVersion,
     decode_message,
@@ -50,7 +51,8 @@ from coframe.protocol.rounds import (
     Submission,
     Verdict,
 )
-from coframe.protocol.signatures import Signature, Signed, get_signatures
+from coframe.protocol.signatures import Signature, Signed, attach_signatures, get_signatures
+from coframe.protocol.trust import TrustRoot
 from coframe.storage.metadata import MetadataStore, ValuePrefix
 
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
@@ -68,6 +70,7 @@ REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
 CONFIG_PREFIX = "configs/"  # By digest, each configuration that the settings have named. A recovery needs its content.
 CARRYOVER_KEY = "carryover"
+LOGGED_TRUST_VERSION_KEY = "key_log/version"  # Of the newest trust chain that has a log entry.
 # The records that the pool log carries. Every write to one of them goes through ``PoolLog.transact``, except a round's
 # close. A recovery derives the revisions and results from the logged round states.
 LOGGED_PREFIXES = (
@@ -108,10 +111,25 @@ class RoundState(Message, frozen=True):
 
     def with_signatures(self, signed: Iterable[Signed[Any] | None]) -> "RoundState":
         """Add the signatures in ``signed``, and drop those of messages that this state does not have."""
-        added = {hash_message(item.message): get_signatures(item) for item in signed if item is not None}
+        added = {hash_message(item.message): get_signatures(item) for item in signed if item and item.signer}
         digests = {hash_message(message) for message in (self.head, self.record, self.result) if message is not None}
         kept = {digest: value for digest, value in ((self.signatures or {}) | added).items() if digest in digests}
         return replace(self, signatures=kept or UNSET)
+
+    def find_signed(self, message: HashedMessage) -> Signed[Any] | None:
+        """Return ``message`` with its stored signatures, which are not verified."""
+        signatures = (self.signatures or {}).get(hash_message(message))
+        return attach_signatures(message, signatures) if signatures else None
+
+    def is_signed(self, trust_root: TrustRoot, message: HashedMessage) -> bool:
+        """Return whether the threshold of regions has signed ``message``, with keys that may be revoked by now."""
+        if (signed := self.find_signed(message)) is None:
+            return False
+        try:
+            trust_root.verify_stored_message(signed, trust_root.region_threshold)
+        except RefusalError:
+            return False
+        return True
 
     @property
     def round_number(self) -> int:
@@ -225,7 +243,7 @@ def advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSetti
 class Ledger:
     def __init__(self, metadata: MetadataStore, keys: NodeKeys | None = None) -> None:
         """Logged writes need ``keys``."""
-        self._metadata = metadata
+        self._metadata, self._keys = metadata, keys
         self.log = PoolLog(metadata, keys, LOGGED_PREFIXES)
 
     async def _get_message(self, key: str, message_type: type[MessageT]) -> MessageT | None:
@@ -270,6 +288,23 @@ class Ledger:
     def watch_state(self) -> AsyncIterator[tuple[bool, list[RoundState]]]:
         return self._watch_messages(STATE_KEY, RoundState)
 
+    async def _require_signatures(self, state: RoundState, *messages: HashedMessage | None) -> dict[str, bytes | None]:
+        """Return the conditions under which ``messages`` have enough signatures in ``state``.
+
+        Once the root has raised the threshold it reads the history for its checkpoint, which must miss no later write.
+        """
+        if self._keys is None:
+            return {}
+        if (trust_root := self._keys.trust_root).region_threshold > 1:
+            for message in filter(None, messages):
+                if not state.is_signed(trust_root, message):
+                    raise UnavailableError(f"the {message.hash_domain} lacks the signatures of two regions")
+            return {}
+        logged = await self._metadata.get(LOGGED_TRUST_VERSION_KEY) if trust_root.chain else None
+        if logged is not None and decode_message(logged, tuple[int, int]) > trust_root.trust_version:
+            raise UnavailableError("this process has not adopted the pool's newest key set yet")
+        return {LOGGED_TRUST_VERSION_KEY: logged}
+
     async def open_round(
         self, previous: RoundState, opened: RoundState, settings: PoolSettings, membership_version: bytes | None
     ) -> bool:
@@ -278,6 +313,7 @@ class Ledger:
             STATE_KEY: encode_message(previous),
             SETTINGS_KEY: encode_message(settings),
             MEMBERSHIP_VERSION_KEY: membership_version,
+            **await self._require_signatures(opened, opened.require_record()),
         }
         return await self.log.transact(
             expected, {STATE_KEY: encode_message(opened)}, event="round_opened", block_size=ROUND_BLOCK_SIZE
@@ -321,8 +357,11 @@ class Ledger:
         # Sites know both numbers, and the larger one approximates the roster's size.
         quorum = state.record.quorum if state.record else 0
         site_count = max(2 * quorum, result.summary.submission_count if result.summary else 0)
+        conditions = {key: None if value is None else encode_message(value) for key, value in expected.items()}
+        if state.abort is UNSET:  # An abort computes nothing.
+            conditions |= await self._require_signatures(ended, result, revision)
         is_committed = await self.log.transact(
-            {key: None if value is None else encode_message(value) for key, value in expected.items()},
+            conditions,
             {key: encode_message(value) for key, value in puts.items()},
             prefixes,
             event="round_ended",

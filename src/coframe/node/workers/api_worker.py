@@ -17,6 +17,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.api.listener import accept_in_batches
 from coframe.node.api.log_routes import follow_log
 from coframe.node.api.routing import Router
+from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.routes import Dashboard
@@ -48,7 +49,8 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, worker_index)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
-        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
+        signatures = SignatureCache(runtime, ledger, view, records, control)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
@@ -85,6 +87,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
                 raise_after_rewrite(ledger, view),
                 transfers.run(view, admission.count_payloads),
                 router.run(),
+                signatures.run(),
                 guard.run(),
                 dashboard.run(),
             )

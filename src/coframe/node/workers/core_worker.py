@@ -19,6 +19,8 @@ from coframe.node.health.links import LINKS_PATH, probe_links
 from coframe.node.health.node_health import HEALTH_PATH, measure_health
 from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
+from coframe.node.keys.cosigning import Cosigner
+from coframe.node.keys.history_checker import HistoryChecker
 from coframe.node.recovery.driver import LogDriver
 from coframe.node.recovery.lost_payloads import abort_round_without_payloads
 from coframe.node.recovery.restore import continue_earlier_recovery
@@ -32,6 +34,7 @@ from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
 from coframe.node.rounds.publisher import Publisher
+from coframe.node.rounds.record_builder import PROPOSAL_PATH, RecordBuilder
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
@@ -77,7 +80,9 @@ class CoreWorker:
             runtime.keys.list_regions,
         )
         self._follower = RoundFollower(runtime, control, ledger, view, records, self.peers, wakeups.notify)
-        self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
+        history = HistoryChecker(runtime.keys, ledger, view, records)
+        record_builder = RecordBuilder(runtime, ledger, view, records, history)
+        self._opener = Opener(runtime, ledger, view, records, record_builder, control, self.peers, wakeups.notify)
         checkers, seals = self._follower.checkers, SealReader(view, self._follower, records, wakeups)
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
         self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
@@ -87,6 +92,8 @@ class CoreWorker:
             ATTESTATIONS_PATH: self._follower.handle_attestations,
             RESULT_PATH: self._builder.handle_result,
             COPY_PATH: ResultCopier(runtime.blobs, self._follower).handle_copy,
+            **Cosigner(runtime.keys, ledger.log, history).get_routes(),
+            PROPOSAL_PATH: record_builder.handle_proposal,
             HEARTBEAT_PATH: self._handle_heartbeat,
             WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
