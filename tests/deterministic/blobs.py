@@ -9,7 +9,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
-from coframe.protocol.health import HealthView
+from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.ingest import READ_INTERVAL_S, BodyReader
 from tests.deterministic.world import Host, World, poll_until
 
@@ -33,14 +33,9 @@ class SimulatedBlobStore:
         self._disks = disks
         self._world = disks.world
         self._host = disks.world.nodes[node_index]
-        health = SimpleNamespace(
-            set_elected_nodes=lambda _: asyncio.sleep(0),
-            adopt_view=lambda _: None,
-            view=HealthView.build_initial(node_index, len(disks.world.nodes)),
-        )
+        health = PeerHealth(node_index, len(self._world.nodes))
         self.peers = SimpleNamespace(
             ping_majority=self._ping_majority,
-            get_lagging_votes=frozenset,
             reaches_majority=lambda: len(self._world.list_connected_nodes(node_index)) >= self._world.majority,
             health=health,
         )

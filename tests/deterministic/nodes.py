@@ -227,7 +227,7 @@ class SimulatedPool:
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
         await ledger.log.load()
         admission = Admission(runtime, ledger, view, records)
-        transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1)
+        transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1, runtime.blobs.peers.health)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         signatures = SignatureCache(runtime, ledger, view, records, control)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.storage.blobs.probing import PeerProber
 from tests.deterministic.loop import START_TIME_S, VirtualLoop
+from tests.node.probed_peers import create_prober
 
 FAST_BYTES_PER_S, SLOW_BYTES_PER_S = 1e9, 1e5
 MAX_DETECTION_S = 5.0  # A third of the default budget for the publication.
@@ -15,39 +15,24 @@ MAX_DETECTION_S = 5.0  # A third of the default budget for the publication.
 
 def measure_detection_time(passed_probe_count: int, queueing_delay_s: float) -> float:
     """Return the seconds until node 0 suspects only node 2, whose requests also wait for ``queueing_delay_s``."""
-    suspected, loop = {1}, VirtualLoop(lambda *_: 0.0)
+    loop = VirtualLoop(lambda *_: 0.0)
 
     async def send_request(node_index, _request, body=b""):
         await asyncio.sleep(
             queueing_delay_s + len(body) / SLOW_BYTES_PER_S if node_index == 2 else len(body) / FAST_BYTES_PER_S
         )
 
-    async def mark_recovered(node_index):
-        suspected.discard(node_index)
-
     async def wait_for_detection():
-        while suspected != {2}:
+        while peers.detector.probed_nodes != {2}:
             await asyncio.sleep(0.01)
 
-    health = SimpleNamespace(
-        get_suspected_nodes=lambda: frozenset(suspected),
-        get_slow_nodes=lambda: frozenset(suspected),
-        refresh_slow_nodes=lambda: asyncio.sleep(0),
-        mark_slow=suspected.add,
-        mark_recovered=mark_recovered,
-    )
-    prober = PeerProber(
+    prober, peers = create_prober(
         SimpleNamespace(
-            node_index=0,
-            node_count=3,
-            fault_tolerance=1,
-            health=health,
-            list_live_nodes=lambda: [0, 1, 2],
-            send_request=send_request,
+            node_index=0, node_count=3, fault_tolerance=1, list_live_nodes=lambda: [0, 1, 2], send_request=send_request
         )
     )
+    peers.record_evidence([1], {})
     prober._pass_counts[1] = passed_probe_count
-    prober._round_trip_s.update({1: 0.0, 2: 0.0})
     try:
         loop.run_main(run_until_first(prober.run(), wait_for_detection(), asyncio.sleep(60)))
         if loop.violation is not None:

@@ -222,7 +222,7 @@ def test_slow_node_stores_the_revision_that_a_full_node_cannot(monkeypatch, node
 
     def initialize_with_votes(store, *arguments):
         initialize_store(store, *arguments)
-        store.peers.get_lagging_votes = lambda: frozenset(slow_nodes)
+        store.peers.health.unreported_suspicions = set(slow_nodes)
 
     async def put_unless_full(store, *arguments):
         if PROCESS.get().host in full_nodes:
@@ -245,7 +245,7 @@ def test_round_is_published_beside_a_hung_volume_once_a_full_node_has_space(
 
     def initialize_with_votes(store, *arguments):
         initialize_store(store, *arguments)
-        store.peers.get_lagging_votes = lambda: frozenset(hung_nodes)
+        store.peers.health.unreported_suspicions = set(hung_nodes)
 
     async def put_with_faults(store, *arguments):
         nonlocal first_write_time

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.admin.pool_directory import create_pool
+from coframe.node.detection.heartbeats import Heartbeat
 from coframe.node.health.node_health import measure_health
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.rounds.peers import Heartbeat
 from coframe.node.runtime import open_runtime
 from coframe.node.settings import NodeOptions
 from coframe.storage.blobs import StorageOptions

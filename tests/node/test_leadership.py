@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from coframe.node.detection.heartbeats import Heartbeat
 from coframe.node.rounds import leadership
-from coframe.node.rounds.peers import Heartbeat
 from coframe.node.settings import EtcdOptions
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.health import HealthView, NodeState

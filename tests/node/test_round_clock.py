@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import TICK_S
+from coframe.node.detection.heartbeats import Heartbeat, NodeProgress
 from coframe.node.rounds import clock, peers
 from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
 from coframe.node.rounds.clock_rates import ClockRates
-from coframe.node.rounds.peers import Heartbeat, NodeProgress
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
 from coframe.protocol.errors import Reason
@@ -158,9 +158,9 @@ async def test_node_that_missed_the_opening_takes_the_age_from_a_peer_and_not_fr
     running = round_view.RoundView(None, paused.state)
     running.adopt_state(opened)
     node.now += 8
-    reply, has_polled = peers.Peers(settings, None, running, None, frozenset).build_heartbeat_reply(), asyncio.Event()
+    reply, has_polled = peers.Peers(settings, None, running, None).build_heartbeat_reply(), asyncio.Event()
     control = SimpleNamespace(call=lambda *_: asyncio.sleep(0, reply))
-    await run_until_first(peers.Peers(settings, control, paused, has_polled.set, frozenset).run(), has_polled.wait())
+    await run_until_first(peers.Peers(settings, control, paused, has_polled.set).run(), has_polled.wait())
     paused.adopt_state(opened)
     assert paused.round_age_s == 8
 

@@ -7,11 +7,13 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.node.balancing import compute_excess_counts
+from coframe.node.control import ControlClient
+from coframe.node.detection import detector
+from coframe.node.detection.heartbeats import Heartbeat
 from coframe.node.rounds import peers
-from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
-from coframe.node.transfers import UploadQueues, WorkerReport
+from coframe.node.settings import read_settings
+from coframe.node.transfers import CORE_WORKER_INDEX, WORKER_REPORT_PATH, UploadQueues, WorkerReport
 from coframe.protocol.rounds import Verdict
-from coframe.storage.blobs.health import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 
@@ -27,8 +29,8 @@ from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
     ],
 )
 def test_node_is_slow_only_if_a_majority_works_without_it(votes, expected):
-    available = {index: Heartbeat(True, False, True, lagging_nodes=nodes) for index, nodes in votes.items()}
-    assert select_slow_nodes(available, majority=3) == expected
+    available = {index: Heartbeat(True, False, True, suspected_nodes=nodes) for index, nodes in votes.items()}
+    assert detector.select_excluded_nodes(available, majority=3) == expected
 
 
 @pytest.mark.parametrize(
@@ -62,19 +64,21 @@ def test_payload_counts_add_up_over_the_workers_and_expire():
 @pytest.mark.parametrize(("stalled_nodes", "expected"), [({1}, {1}), ({1, 2}, set())])
 def test_sites_leave_a_stalled_node_only_for_a_majority_that_is_not(stalled_nodes, expected):
     settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
-    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
-    group._replies = {index: Heartbeat(True, False, True, is_stalled=index in stalled_nodes) for index in (1, 2)}
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None)
+    group.detector.replies = {
+        index: Heartbeat(True, False, True, is_stalled=index in stalled_nodes) for index in (1, 2)
+    }
     assert group.get_impaired_nodes(includes_stalled=True) == expected
     assert group.get_impaired_nodes(includes_stalled=False) == set()
 
 
 def test_node_is_avoided_for_lack_of_an_api_worker_only_once_it_has_had_one():
     settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
-    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
-    group._replies[1], results = Heartbeat(True, False, True), []
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None)
+    group.detector.replies[1], results = Heartbeat(True, False, True), []
     for has_api_worker in (False, True, False, None, False):  # None stands for a restart.
         reply = Heartbeat(True, False, True, has_api_worker=has_api_worker)
-        group._replies[2] = None if has_api_worker is None else reply
+        group.detector.record_reply(2, None if has_api_worker is None else reply, 0, 0)
         results.append(group.get_impaired_nodes(includes_stalled=False))
     assert results == [set(), set(), {2}, set(), set()]
 
@@ -83,26 +87,26 @@ def test_node_is_avoided_for_lack_of_an_api_worker_only_once_it_has_had_one():
 async def test_node_lags_only_behind_a_majority(monkeypatch, delays_s, expected):
     monkeypatch.setattr(peers, "MIN_LAG_S", 0.01)
     settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
-    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None)
     tasks = {index: asyncio.create_task(asyncio.sleep(delay_s)) for index, delay_s in enumerate(delays_s)}
     await group.detect_lag(tasks, tolerance_s=0)
     tasks[2].cancel()
-    assert group.build_heartbeat().lagging_nodes == expected
+    assert group.build_heartbeat().suspected_nodes == expected
 
 
 async def test_only_recent_lag_is_a_vote_beyond_the_largest_minority(monkeypatch):
     monkeypatch.setattr(peers, "MIN_LAG_S", 0.01)
-    settings, suspected = SimpleNamespace(node_index=0, node_count=3, majority=2), set()
-    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, suspected.copy)
+    settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None)
     tasks = {index: asyncio.create_task(asyncio.sleep(3600 * (index == 2))) for index in range(3)}
     await group.detect_lag(tasks, tolerance_s=0)
     tasks[2].cancel()
-    suspected.add(1)
-    assert group.build_heartbeat().lagging_nodes == (1, 2)
-    monkeypatch.setattr(peers, "RECENT_LAG_S", 0)
-    assert group.build_heartbeat().lagging_nodes == (1,)
-    suspected.clear()
-    assert group.build_heartbeat().lagging_nodes == (2,)
+    group.record_evidence([1], {})
+    assert group.build_heartbeat().suspected_nodes == (1, 2)
+    monkeypatch.setattr(detector, "RECENT_LAG_S", 0)
+    assert group.build_heartbeat().suspected_nodes == (1,)
+    group.clear_suspicion(1)
+    assert group.build_heartbeat().suspected_nodes == (2,)
 
 
 async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(tmp_path):
@@ -111,8 +115,13 @@ async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(t
         payload = os.urandom(PAYLOAD_SIZE)
         commitment = build_commitment(site, await pool.open_round(), payload)
         slow_index = await pool.cluster.find_etcd_leader()
-        marker = pool.cluster.get_node_directory(slow_index).blobs_directory / SLOW_DIRECTORY_NAME / str(slow_index)
-        marker.parent.mkdir(exist_ok=True)
+        directory = pool.cluster.get_node_directory(slow_index)
+        runtime = SimpleNamespace(
+            settings=(settings := read_settings(directory.path)),
+            peer_client_ssl_context=directory.create_node_client_context() if settings.tls else None,
+            peer_token=directory.load_secrets().peer_token,
+        )
+        report = WorkerReport(slow_index, CORE_WORKER_INDEX, {}, 0, False, suspected_nodes=(slow_index,))
 
         async def is_left_by_site():
             site.connection.node_index = slow_index
@@ -120,8 +129,9 @@ async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(t
             await asyncio.sleep(0.05)
             return site.connection.node_index != slow_index
 
-        while await pool.cluster.find_etcd_leader() in (slow_index, None) or not await is_left_by_site():
-            marker.touch()
+        async with ControlClient(runtime) as control:
+            while await pool.cluster.find_etcd_leader() in (slow_index, None) or not await is_left_by_site():
+                await control.call(slow_index, WORKER_REPORT_PATH, None, report)
         assert (await site.submit_payload(commitment, payload)).receipt is not None
         while await is_left_by_site():
             pass
@@ -130,7 +140,7 @@ async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(t
 def test_node_reports_full_disks_only_after_a_majority_has_been_available(monkeypatch) -> None:
     clock, view = SimpleNamespace(now_s=0.0), SimpleNamespace(has_contact=False, is_stalled=False)
     monkeypatch.setattr(peers, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
-    group = peers.Peers(SimpleNamespace(node_index=0, node_count=1, majority=1), None, view, None, frozenset)
+    group = peers.Peers(SimpleNamespace(node_index=0, node_count=1, majority=1), None, view, None)
     for has_contact, has_capacity, expected in (
         *(2 * [(False, False, False)]),
         (True, False, False),
@@ -148,7 +158,7 @@ def test_node_without_a_certified_key_ranks_last(monkeypatch):
         SimpleNamespace(node_index=0, node_count=3, majority=2),
         SimpleNamespace(has_contact=True, is_stalled=False),
     )
-    group = peers.Peers(settings, None, view, None, frozenset, has_certified_key=lambda: False)
+    group = peers.Peers(settings, None, view, None, has_certified_key=lambda: False)
     heartbeats = {
         0: group.build_heartbeat(),
         1: peers.Heartbeat(True, False, True),
@@ -156,3 +166,16 @@ def test_node_without_a_certified_key_ranks_last(monkeypatch):
     }
     monkeypatch.setattr(group, "get_available_nodes", lambda: heartbeats)
     assert group.get_rank() == 2
+
+
+def test_node_that_reaches_no_majority_of_the_peer_ports_suspects_itself():
+    assert detector.FailureDetector(1, 3).list_suspected_nodes(0, can_write=False) == (1,)
+
+
+@pytest.mark.parametrize(("second_loss_s", "expected"), [(20, (2,)), (40, ())])
+def test_node_that_is_lost_twice_in_a_short_time_stays_suspected(second_loss_s, expected):
+    failures = detector.FailureDetector(0, 3)
+    for now in (1, second_loss_s):
+        for reply in (Heartbeat(True, False, True), None, Heartbeat(True, False, True)):
+            failures.record_reply(2, reply, now, now)
+    assert failures.list_suspected_nodes(second_loss_s + 1, can_write=True) == expected

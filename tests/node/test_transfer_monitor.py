@@ -14,6 +14,7 @@ from coframe.node.api import request_waits
 from coframe.node.api.request_waits import IntervalUnion, RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.blobs.health import PeerHealth
 
 VIEW = SimpleNamespace(is_stalled=False, state=SimpleNamespace(round_number=1))
 
@@ -30,7 +31,7 @@ class RecordingControl:
 
 async def test_backoff_after_a_failure_of_the_node_counts_as_its_delay():
     control = RecordingControl()
-    monitor = TransferMonitor(control, SimpleNamespace(node_index=0, node_count=1), 0)
+    monitor = TransferMonitor(control, SimpleNamespace(node_index=0, node_count=1), 0, PeerHealth(0, 1))
     with suppress(UnavailableError), monitor.track_transfer(make_mocked_request("PUT", "/"), "site", 1, is_audit=True):
         raise UnavailableError("1 nodes can store a piece, expected 2")
 

@@ -2,20 +2,27 @@
 
 import asyncio
 import socket
+import struct
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
-from coframe.storage.congestion import replace_bbr, reset_connection
+from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, reset_connection, select_congestion_control
 
 
 class FakeSocket:
-    def __init__(self, algorithm, allowed_algorithms):
+    def __init__(self, algorithm, allowed_algorithms, round_trip_us):
         self.algorithm = algorithm
         self._allowed_algorithms = allowed_algorithms
+        self._round_trip_us = round_trip_us
 
-    def getsockopt(self, _level, _option, size):
-        return self.algorithm.ljust(size, b"\0")
+    def getsockopt(self, _level, option, size):
+        return (
+            struct.pack("=148xI", self._round_trip_us)
+            if option == socket.TCP_INFO
+            else self.algorithm.ljust(size, b"\0")
+        )
 
     def setsockopt(self, _level, _option, value):
         if value not in self._allowed_algorithms:
@@ -24,17 +31,21 @@ class FakeSocket:
 
 
 @pytest.mark.parametrize(
-    ("default", "allowed", "expected"),
+    ("round_trip_us", "default", "allowed", "expected"),
     [
-        (b"bbr", {b"cubic", b"reno"}, b"cubic"),
-        (b"bbr", {b"reno"}, b"reno"),
-        (b"bbr", set(), b"bbr"),
-        (b"dctcp", {b"cubic", b"reno"}, b"dctcp"),
+        (200, b"bbr", {b"cubic", b"reno"}, b"cubic"),
+        (200, b"bbr", {b"reno"}, b"reno"),
+        (200, b"bbr", set(), b"bbr"),
+        (200, b"dctcp", {b"cubic", b"reno"}, b"dctcp"),
+        (0xFFFFFFFF, b"bbr", {b"bbr", b"cubic"}, b"cubic"),
+        (70_000, b"bbr", {b"bbr", b"cubic"}, b"bbr"),
+        (70_000, b"cubic", {b"bbr", b"cubic"}, b"bbr"),
+        (70_000, b"cubic", {b"cubic", b"reno"}, b"cubic"),
     ],
 )
-def test_only_bbr_is_replaced_by_the_first_allowed_algorithm(default, allowed, expected):
-    connection = FakeSocket(default, allowed)
-    replace_bbr(connection)
+def test_only_a_long_path_gets_bbr(round_trip_us, default, allowed, expected):
+    connection = FakeSocket(default, allowed, round_trip_us)
+    select_congestion_control(SimpleNamespace(get_extra_info=lambda _: connection), MIN_LONG_NODE_PATH_S)
     assert connection.algorithm == expected
 
 

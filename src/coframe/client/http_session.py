@@ -18,7 +18,7 @@ from yarl import URL
 from coframe.client.no_proxy import is_exempt_from_proxy
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
-from coframe.storage.congestion import replace_bbr
+from coframe.storage.congestion import MIN_LONG_SITE_PATH_S, select_congestion_control
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 # aiohttp and TLS discard their buffers at a disconnect. With this limit each reads only while its buffer is empty.
@@ -34,6 +34,7 @@ transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar
 class _ObservedResponse(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
         if (transport := connection.transport) is not None:
+            select_congestion_control(transport, MIN_LONG_SITE_PATH_S)
             if hasattr(transport, "set_read_buffer_limits"):  # A TLS transport, which has a buffer of its own.
                 transport.set_read_buffer_limits(READ_BUFFER_BYTES, 0)
             if (observe_transport := transport_observer.get(None)) is not None:
@@ -81,7 +82,6 @@ def _create_socket(max_unsent_bytes: int | None, address: aiohttp.AddrInfoType) 
     if max_unsent_bytes is not None:
         with suppress(OSError):  # The option only speeds up a failover.
             connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_bytes)
-    replace_bbr(connection)
     return connection
 
 

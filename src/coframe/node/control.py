@@ -15,6 +15,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
+from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, select_congestion_control
 from coframe.storage.tls import wrap_server_protocol
 
 PATH_PREFIX = "/v3"  # A node before release 0.5.0 serves another prefix, and so counts as lost.
@@ -89,6 +90,7 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
         header = request.headers.get("Authorization", "").encode(errors="surrogateescape")
         if not hmac.compare_digest(header, expected_header):
             return web.Response(status=401, text="the control port admits only the nodes of this pool")
+        select_congestion_control(request.transport, MIN_LONG_NODE_PATH_S)
         return await run_handler(handler, request)
 
     application = web.Application(middlewares=[guard_request], client_max_size=MAX_REQUEST_SIZE)

@@ -5,11 +5,14 @@ import math
 import time
 from collections.abc import Iterable
 
+import msgspec
+
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
 from coframe.node.control import ControlClient
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.blobs.health import PeerHealth
 
 WORKER_REPORT_PATH = "/worker-report"
 CORE_WORKER_INDEX = MAX_INTEGER
@@ -28,10 +31,13 @@ class WorkerReport(Message, frozen=True):
     round_number: Count = 0
     lost_workers: tuple[Count, ...] = ()  # From the core worker: the API workers that are silent or have restarted.
     is_volume_hung: bool = False  # A file operation of the worker's blob store does not return. Implies ``has_failed``.
+    suspected_nodes: tuple[Count, ...] = ()  # Evidence for the failure detector of the worker's node, like the rates.
+    rates_bytes_per_s: dict[Count, Count] = msgspec.field(default_factory=dict)
 
 
 class ReportSender:
-    def __init__(self, control: ControlClient) -> None:
+    def __init__(self, control: ControlClient, health: PeerHealth) -> None:
+        self._health = health
         self._control = control
         self._receiving_nodes: set[int] = set()
 
@@ -44,7 +50,7 @@ class ReportSender:
     async def _send_to_node(self, node_index: int, report: WorkerReport) -> None:
         try:
             async with (
-                asyncio.timeout(REPORT_LIFETIME_S),
+                asyncio.timeout(REPORT_LIFETIME_S + self._health.view.estimate_link_time_s(node_index, 0)),
                 self._control.open_reply(node_index, WORKER_REPORT_PATH, report),
             ):
                 pass

@@ -9,6 +9,10 @@ from typing import Self
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.key_changes import get_default_region
 
+TRANSFER_ROUND_TRIP_COUNT = 10  # For the handshakes, TCP's slow start and a retransmission.
+LINK_SHARE = 1 / 8  # Of a link's highest rate, for one process. The other processes and nodes use it too.
+MIN_SHARE_BYTES_PER_S = 1_000_000
+
 LinkRows = tuple[tuple[Count, ...], ...]
 """What each node has measured towards each node, by their indices. 0 and an absent entry mean no measurement."""
 
@@ -31,6 +35,8 @@ class HealthView(Message, frozen=True):
     round_trips_ms: LinkRows = ()
     rates_bytes_per_s: LinkRows = ()
     checking_nodes: tuple[int, ...] = ()  # Those that evaluate the deltas.
+    excluded_nodes: frozenset[int] = frozenset()  # By the pool's vote: the degraded nodes, and those that it has lost.
+    suspected_nodes: frozenset[int] = frozenset()  # By this node alone, for their link or disk.
 
     @classmethod
     def build_initial(cls, node_index: int, node_count: int) -> Self:
@@ -63,3 +69,10 @@ class HealthView(Message, frozen=True):
         """Return the bytes a second that ``source_index`` or this node has sent to ``target_index``, if measured."""
         source_index = self.node_index if source_index is None else source_index
         return _get_entry(self.rates_bytes_per_s, source_index, target_index) or None
+
+    def estimate_link_time_s(self, target_index: int, byte_count: int) -> float:
+        """Return how much longer than in one data centre a healthy node may take for ``byte_count`` bytes."""
+        if not (round_trip_s := self.get_round_trip_s(target_index)):
+            return 0.0
+        bytes_per_s = max(MIN_SHARE_BYTES_PER_S, LINK_SHARE * (self.get_rate(target_index) or 0))
+        return TRANSFER_ROUND_TRIP_COUNT * round_trip_s + byte_count / bytes_per_s

@@ -9,6 +9,10 @@ from typing import Protocol
 # An unprivileged process may select only what net.ipv4.tcp_allowed_congestion_control lists, which includes Reno.
 LOSS_BASED_ALGORITHMS = (b"cubic", b"reno")
 MAX_NAME_SIZE = 16
+MIN_LONG_NODE_PATH_S = 0.025
+MIN_LONG_SITE_PATH_S = 0.06  # Hundreds of sites share a node's link, so each needs less of it.
+_MIN_ROUND_TRIP_US = struct.Struct("=148xI")  # tcpi_min_rtt of Linux's struct tcp_info.
+_NO_SAMPLE = 0xFFFFFFFF
 _NO_LINGER = struct.pack("ii", 1, 0)
 
 
@@ -18,8 +22,8 @@ class SocketOptions(Protocol):
     def setsockopt(self, level: int, option: int, value: bytes, /) -> None: ...
 
 
-def replace_bbr(connection: SocketOptions) -> None:
-    """Select a loss-based algorithm if the system's default is BBR. Accepted sockets inherit it from their listener.
+def _replace_bbr(connection: SocketOptions) -> None:
+    """Select a loss-based algorithm if the socket has BBR.
 
     BBR does not slow down for loss, so in a burst heartbeats and probes are dropped (``journal/saturation.md``).
     """
@@ -29,6 +33,21 @@ def replace_bbr(connection: SocketOptions) -> None:
         with suppress(OSError):
             if connection.getsockopt(socket.IPPROTO_TCP, option, MAX_NAME_SIZE).startswith(b"bbr"):
                 connection.setsockopt(socket.IPPROTO_TCP, option, algorithm)
+
+
+def select_congestion_control(transport: asyncio.BaseTransport | None, min_long_path_s: float) -> None:
+    """Select BBR on a long path if the system allows it, and avoid it on a short one.
+
+    At 70 ms and 0.1% loss, a loss-based algorithm carries under 1 MB/s (``journal/congestion-control.md``).
+    """
+    if transport is None or (connection := transport.get_extra_info("socket")) is None:
+        return
+    with suppress(OSError, ValueError, struct.error):  # uvloop raises ValueError for a closed socket.
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_ROUND_TRIP_US.size)
+        if min_long_path_s * 1e6 <= _MIN_ROUND_TRIP_US.unpack(info)[0] < _NO_SAMPLE:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        else:
+            _replace_bbr(connection)
 
 
 def reset_connection(transport: asyncio.Transport) -> None:

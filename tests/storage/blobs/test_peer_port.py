@@ -47,7 +47,7 @@ async def test_peer_that_sends_requests_but_never_replies_is_unreachable(tmp_pat
                     store.peers.record_request(node_index)
                 await asyncio.sleep(0.02)
             assert store.peers.list_live_nodes() == [0]
-            assert store.peers.get_lagging_votes() == {0}
+            assert not store.peers.reaches_majority()
         for writer in connections:
             writer.close()
 

@@ -4,13 +4,15 @@ import threading
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
+from coframe.node.health.probing import PROBE_SIZES, WRITE_PROBE_INDEX
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.messages import Ping, ProbeWrite
-from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerProber
 from coframe.storage.blobs.service import EMPTY_BODY
+from tests.node.probed_peers import create_prober
 from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
 
 DISK_METHODS = ("begin_piece", "write_chunk", "store_chunk", "read_chunk", "probe_write")
@@ -77,22 +79,32 @@ async def test_read_does_not_wait_for_hung_disks(start_cluster, hung_nodes, hung
 
 async def test_slow_node_is_named_in_all_processes_and_returns(start_cluster, monkeypatch):
     cluster = await start_cluster(5)
-    async with cluster.create_store(0) as other_process:
-        prober, health = PeerProber(other_process.peers), other_process.peers.health
+    async with cluster.create_store(0) as core_worker:
+        (prober, detection), health = create_prober(core_worker.peers), cluster.stores[0].peers.health
         with hang_disks(cluster, [3]), monkeypatch.context() as patch:
-            patch.setattr("coframe.storage.blobs.probing.MAX_PROBE_TIME_S", 0.2)
+            patch.setattr("coframe.node.health.probing.MAX_PROBE_TIME_S", 0.2)
             await cluster.stores[0].put(*create_blob(100_000))
-            await wait_until(lambda: 3 in health.get_slow_nodes())
+            await wait_until(lambda: health.unreported_suspicions == {3})
+            detection.record_evidence(health.unreported_suspicions, {})
             for _ in PROBE_SIZES:
                 await prober.probe_slow_nodes()
-            assert health.get_slow_nodes() == {3}
+            health.adopt_view(detection.get_health_view())
+            assert (health.get_slow_nodes(), health.unreported_suspicions) == ({3}, set())
         async with asyncio.timeout(60):
-            while health.get_slow_nodes():
+            while detection.detector.probed_nodes:
                 await prober.probe_slow_nodes()
-    await wait_until(lambda: not cluster.stores[0].peers.health.is_avoided(3))
+        health.adopt_view(detection.get_health_view())
+    await wait_until(lambda: not health.is_avoided(3))
     blob, data = create_blob(100_000, 1)
     await cluster.stores[0].put(blob, data)
     await wait_until(lambda: 3 in cluster.get_holdings(blob))
+
+
+async def find_slow_nodes(blob_peers, suspected_nodes=()):
+    prober, detection = create_prober(blob_peers)
+    detection.record_evidence(suspected_nodes, {})
+    await prober.find_slow_nodes(0)
+    return detection.detector.probed_nodes
 
 
 def delay_probes(monkeypatch, peers, get_delay_s):
@@ -109,26 +121,20 @@ def delay_probes(monkeypatch, peers, get_delay_s):
 async def test_probes_find_slow_links_without_a_write(start_cluster, monkeypatch, slow_nodes, expected):
     peers = (await start_cluster(5)).stores[0].peers
     delay_probes(monkeypatch, peers, lambda node, size: size / 20_000 * (node in slow_nodes))
-    await PeerProber(peers).find_slow_nodes(0)
-    assert peers.health.get_slow_nodes() == expected
+    assert await find_slow_nodes(peers) == expected
 
 
 async def test_node_that_suspects_all_peers_keeps_only_the_slowest_minority(start_cluster, monkeypatch):
     peers = (await start_cluster(3)).stores[0].peers
-    for node_index in (1, 2):
-        peers.health.mark_slow(node_index)
     delay_probes(monkeypatch, peers, lambda node, size: 0.5 * (node == 1 and size > 0))
-    await PeerProber(peers).find_slow_nodes(0)
-    assert peers.health.get_slow_nodes() == {1}
+    assert await find_slow_nodes(peers, [1, 2]) == {1}
 
 
 @pytest.mark.parametrize("slow_index", [1, 2])
 async def test_needed_node_is_replaced_only_by_a_faster_suspected_node(start_cluster, monkeypatch, slow_index):
     peers = (await start_cluster(3)).stores[0].peers
-    peers.health.mark_slow(1)
     delay_probes(monkeypatch, peers, lambda node, size: 0.5 * (node == slow_index and size > 0))
-    await PeerProber(peers).find_slow_nodes(0)
-    assert peers.health.get_slow_nodes() == {slow_index}
+    assert await find_slow_nodes(peers, [1]) == {slow_index}
 
 
 async def test_slow_links_are_probed_concurrently(start_cluster, monkeypatch):
@@ -144,34 +150,53 @@ async def test_slow_links_are_probed_concurrently(start_cluster, monkeypatch):
 
     paired_nodes = []
     monkeypatch.setattr(peers, "send_request", send_paired_request)
-    await PeerProber(peers).find_slow_nodes(0)
-    assert peers.health.get_slow_nodes() == {3, 4} and paired_nodes.count(3) >= 2
+    assert await find_slow_nodes(peers) == {3, 4} and paired_nodes.count(3) >= 2
 
 
 async def test_distant_node_is_not_slow_and_recovers(start_cluster, monkeypatch):
     peers = (await start_cluster(3)).stores[0].peers
     delay_probes(monkeypatch, peers, lambda node, _: 0.3 * (node == 2))
-    prober = PeerProber(peers)
+    prober, detection = create_prober(peers, {2: 0.3})
     await prober.find_slow_nodes(WRITE_PROBE_INDEX)
-    assert not peers.health.get_slow_nodes()
-    peers.health.mark_slow(2)
+    assert not detection.detector.probed_nodes
+    detection.record_evidence([2], {})
     async with asyncio.timeout(60):
-        while peers.health.get_slow_nodes():
+        while detection.detector.probed_nodes:
             await prober.probe_slow_nodes()
 
 
-async def test_writes_of_every_process_avoid_an_elected_node_without_voting_against_it(start_cluster):
-    cluster = await start_cluster(5)
+async def test_write_waits_for_a_distant_node_without_suspecting_it(start_cluster, monkeypatch):
+    cluster = await start_cluster(3)
+    peers = cluster.stores[0].peers
+    peers.health.adopt_view(replace(peers.health.view, round_trips_ms=((0, 0, 500),)))
+    delay_probes(monkeypatch, peers, lambda node, size: 2.5 * (node == 2 and size > 0))
+    blob, data = create_blob(100_000)
+    await cluster.stores[0].put(blob, data)
+    assert cluster.get_holdings(blob) == {node: [2] for node in range(3)}
+    assert not peers.health.get_slow_nodes()
+
+
+async def test_write_measures_the_rate_of_each_long_link(start_cluster):
+    cluster = await start_cluster(3)
     health = cluster.stores[0].peers.health
-    async with cluster.create_store(0) as core_worker:
-        await core_worker.peers.health.set_elected_nodes({3})
-        await wait_until(lambda: health.get_slow_nodes() == {3})
-        blob, data = create_blob(100_000)
-        await cluster.stores[0].put(blob, data)
-        assert cluster.get_holdings(blob).keys() == {0, 1, 2, 4}
-        assert not health.get_suspected_nodes()
-        await core_worker.peers.health.set_elected_nodes(set())
-    await wait_until(lambda: not health.get_slow_nodes())
+    health.adopt_view(replace(health.view, round_trips_ms=((0, 0, 500),)))
+    await cluster.stores[0].put(*create_blob(STRIPE_SIZE))
+    assert 0 < (rates := health.take_rates())[2] <= STRIPE_SIZE and rates.keys() == {2}
+
+
+def exclude_nodes(peers, node_indices):
+    peers.health.adopt_view(replace(peers.health.view, excluded_nodes=frozenset(node_indices)))
+
+
+async def test_writes_avoid_an_excluded_node_without_voting_against_it(start_cluster):
+    cluster = await start_cluster(5)
+    exclude_nodes(peers := cluster.stores[0].peers, {3})
+    blob, data = create_blob(100_000)
+    await cluster.stores[0].put(blob, data)
+    assert cluster.get_holdings(blob).keys() == {0, 1, 2, 4}
+    assert not peers.health.get_suspected_nodes()
+    exclude_nodes(peers, ())
+    assert not peers.health.get_slow_nodes()
 
 
 async def test_node_that_failed_a_write_once_replaces_one_that_hangs(start_cluster, monkeypatch):
@@ -189,7 +214,7 @@ async def test_node_that_failed_a_write_once_replaces_one_that_hangs(start_clust
         return await send_request(node_index, request, body)
 
     monkeypatch.setattr(peers, "send_request", fail_first_peer_and_hang_second)
-    await peers.health.set_elected_nodes({1, 2})
+    exclude_nodes(peers, {1, 2})
     blob, data = create_blob(100_000)
     await asyncio.wait_for(cluster.stores[0].put(blob, data), 30)
     assert cluster.get_holdings(blob).keys() == {0, *failed_nodes}
@@ -210,7 +235,7 @@ async def test_node_that_is_lost_twice_is_slow(start_cluster):
 async def test_write_uses_suspected_nodes_that_do_not_lag(start_cluster):
     cluster = await start_cluster(5)
     for node_index in (3, 4):
-        cluster.stores[0].peers.health.mark_slow(node_index)
+        cluster.stores[0].peers.health.suspect_node(node_index)
     blob, data = create_blob(100_000)
     await cluster.stores[0].put(blob, data)
     assert cluster.get_holdings(blob) == {node: [3] for node in range(5)}
@@ -242,7 +267,7 @@ async def test_write_waits_for_a_slow_node_that_the_majority_needs(start_cluster
 async def test_stalled_write_returns_to_nodes_that_were_slow_earlier(start_cluster):
     cluster = await start_cluster(5)
     blob, data = create_blob(100_000)
-    await cluster.stores[0].peers.health.set_elected_nodes({1, 2})
+    exclude_nodes(cluster.stores[0].peers, {1, 2})
     with hang_disks(cluster, [3, 4]):
         async with asyncio.timeout(20):
             await cluster.stores[0].put(blob, data)

@@ -20,6 +20,7 @@ from coframe.node.state.round_view import RoundView
 from coframe.node.transfers import ReportSender, WorkerReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.file_io import get_oldest_operation_id
+from coframe.storage.blobs.health import PeerHealth
 
 # A request that waits less is not credited. Otherwise a site could collect time with many cheap requests.
 MIN_CREDITED_WAIT_S = HEARTBEAT_INTERVAL_S
@@ -78,8 +79,9 @@ class _SiteDelay:
 class TransferMonitor:
     """Runs in each API worker, and reports to the controllers of all nodes."""
 
-    def __init__(self, control: ControlClient, settings: NodeSettings, worker_index: int) -> None:
-        self._sender = ReportSender(control)
+    def __init__(self, control: ControlClient, settings: NodeSettings, worker_index: int, health: PeerHealth) -> None:
+        self._health = health
+        self._sender = ReportSender(control, health)
         self._settings = settings
         self._worker_index = worker_index
         self._run_id = secrets.token_hex(8)
@@ -150,6 +152,8 @@ class TransferMonitor:
                 self._run_id,
                 self._round_number,
                 is_volume_hung=is_volume_hung,
+                suspected_nodes=tuple(self._health.unreported_suspicions),
+                rates_bytes_per_s=self._health.take_rates(),
             )
             self._has_failed = False
             self._sender.send_report(report, range(self._settings.node_count) if is_active else [node_index])

@@ -9,9 +9,9 @@ import psutil
 from cryptography import x509
 
 from coframe.node.control import ControlClient
+from coframe.node.detection.heartbeats import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_FILE_NAME
-from coframe.node.rounds.peers import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError

@@ -19,6 +19,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.control import ControlClient
+from coframe.node.detection.heartbeats import NodeProgress
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.history_checker import require_endorsed_record
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
@@ -26,7 +27,7 @@ from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.cross_check import Attestations, CrossCheck
 from coframe.node.rounds.evaluator import Evaluator
-from coframe.node.rounds.peers import NodeProgress, Peers
+from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer

@@ -119,12 +119,13 @@ class RoundView:
     async def _probe_store(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         # A watch on a member that is cut off stays silent, so only a read shows that this copy is current.
         while True:
+            due_at = time.monotonic() + PROBE_INTERVAL_S  # From the start, since a read between regions is slow.
             try:
                 await run_until_first(self.refresh(), self._supervise_read(ping_majority))
             except UnavailableError:
                 self._failed_at, self._slow_until = time.monotonic(), -math.inf
                 self.changes.notify()
-            await asyncio.sleep(PROBE_INTERVAL_S if self.has_contact else RETRY_DELAY_S)
+            await asyncio.sleep(max(RETRY_DELAY_S, due_at - time.monotonic() if self.has_contact else 0))
 
     async def _supervise_read(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         """Extend the contact while a majority answers pings and no read has failed. Runs until it is cancelled.

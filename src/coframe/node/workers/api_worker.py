@@ -29,11 +29,15 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.workers.worker import run_worker
-from coframe.storage.congestion import replace_bbr
+from coframe.storage.congestion import MIN_LONG_SITE_PATH_S, select_congestion_control
 from coframe.storage.tls import wrap_server_protocol
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 75.0
+
+
+async def _select_congestion_control(request: web.Request, _: web.StreamResponse) -> None:
+    select_congestion_control(request.transport, MIN_LONG_SITE_PATH_S)
 
 
 async def run_api_worker(node_directory: Path, worker_index: int) -> None:
@@ -47,7 +51,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         await ledger.log.load()
         await wait_for_cluster_version(runtime.metadata)
         admission = Admission(runtime, ledger, view, records)
-        transfers = TransferMonitor(control, settings, worker_index)
+        transfers = TransferMonitor(control, settings, worker_index, runtime.blobs.peers.health)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         signatures = SignatureCache(runtime, ledger, view, records, control)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
@@ -55,6 +59,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
         application.on_response_prepare.append(router.add_header)
+        application.on_response_prepare.append(_select_congestion_control)
         runner = web.AppRunner(
             application,
             access_log=None,
@@ -78,7 +83,6 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         acceptors = ExitStack()
         try:
             for listener in server.sockets:
-                replace_bbr(listener)
                 acceptors.enter_context(accept_in_batches(listener.fileno(), create_protocol))
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),

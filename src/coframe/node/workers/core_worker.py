@@ -15,8 +15,10 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.balancing import compute_excess_counts
 from coframe.node.control import ControlClient, serve_control
+from coframe.node.detection.heartbeats import HEARTBEAT_PATH
 from coframe.node.health.links import LINKS_PATH, probe_links
 from coframe.node.health.node_health import HEALTH_PATH, measure_health
+from coframe.node.health.probing import PeerProber
 from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.cosigning import Cosigner
@@ -31,7 +33,7 @@ from coframe.node.rounds.cross_check import ATTESTATIONS_PATH
 from coframe.node.rounds.estimates import estimate_round_times
 from coframe.node.rounds.leadership import resign_while_remote, resign_while_slow
 from coframe.node.rounds.opener import Opener
-from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
+from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, RecordBuilder
@@ -67,13 +69,12 @@ class CoreWorker:
         self._ledger = ledger
         self._view = view
         self._log_driver = LogDriver(runtime, ledger, view, records)
-        self._queues, self._report_sender = UploadQueues(), ReportSender(control)
+        self._queues, self._report_sender = UploadQueues(), ReportSender(control, runtime.blobs.peers.health)
         self.peers = Peers(
             runtime.settings,
             control,
             view,
             wakeups.notify,
-            runtime.blobs.peers.get_lagging_votes,
             lambda: self._queues.has_api_worker(runtime.settings.node_index, time.monotonic()),
             runtime.blobs.peers.reaches_majority,
             lambda: runtime.keys.is_certified,
@@ -121,8 +122,7 @@ class CoreWorker:
         await run_until_first(
             self._view.run(self._runtime.blobs.peers.ping_majority),
             self.peers.run(),
-            self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
-            self.peers.share_health_view(self._runtime.blobs.peers.health.adopt_view),
+            self.peers.share_health_view(self._runtime.blobs.peers.health),
             self._follower.checkers.run(),
             self._log_driver.run(),
             self._opener.run(),
@@ -172,8 +172,10 @@ class CoreWorker:
 
     def _record_report(self, report: WorkerReport) -> None:
         self._queues.record_report(report, time.monotonic())
-        if report.is_volume_hung and report.node_index == self.peers.node_index:
-            self.peers.record_lag(report.node_index)  # Its peers notice only while they have pieces to write.
+        if report.node_index == self.peers.node_index:
+            self.peers.record_evidence(report.suspected_nodes, report.rates_bytes_per_s)
+            if report.is_volume_hung:
+                self.peers.record_lag(report.node_index)  # Its peers notice only while they have pieces to write.
         if (active := self._follower.active) is None:
             return
         now = active.clock.get_time()
@@ -236,6 +238,7 @@ async def run_core_worker(node_directory: Path) -> None:
                 worker.free_ended_rounds(),
                 worker.raise_after_rewrite(),
                 resign_while_slow(runtime, worker.peers),
+                PeerProber(runtime.blobs.peers, worker.peers).run(),
                 resign_while_remote(runtime, worker.peers),
             )
 

@@ -185,6 +185,7 @@ async def run_maintenance_worker(node_directory: Path) -> None:
         async def refresh_health_view() -> None:
             if (view := (await fetch_routing(control, runtime.settings.node_index)).health) is not None:
                 runtime.blobs.peers.health.adopt_view(view)
+            runtime.blobs.peers.health.unreported_suspicions.clear()  # Background work is throttled, and has no vote.
 
         await refresh_health_view()
         await run_until_first(maintenance.run(), run_periodically(refresh_health_view, PROBE_INTERVAL_S))

@@ -12,7 +12,7 @@ import msgspec
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.congestion import replace_bbr, reset_connection
+from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, reset_connection, select_congestion_control
 
 MAX_HEADER_SIZE = 32 << 20  # A listing of 200,000 pieces.
 FRAME_TIMEOUT_S = 60.0
@@ -41,7 +41,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        replace_bbr(transport.get_extra_info("socket"))
+        select_congestion_control(transport, MIN_LONG_NODE_PATH_S)
         if self._on_connected is not None:
             self._on_connected(self)
 

@@ -105,7 +105,8 @@ class _Download:
 
     async def _read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
         required_count, started_at = self._piece.data_shard_count, time.monotonic()
-        limit_s = MIN_REQUEST_LAG_S + self._piece.get_chunk_size(stripe_index) / MIN_LINK_BYTES_PER_S
+        view, chunk_size = self._peers.health.view, self._piece.get_chunk_size(stripe_index)
+        limit_s = MIN_REQUEST_LAG_S + chunk_size / MIN_LINK_BYTES_PER_S
         chunks: dict[int, memoryview] = {}
         reads: dict[asyncio.Task[memoryview | None], int] = {}
         spare_count = 0
@@ -116,7 +117,8 @@ class _Download:
                     raise UnavailableError(f"{len(nodes) + len(reads)} more holders are left, expected {missing_count}")
                 for node in nodes[: max(0, missing_count + spare_count - len(reads))]:
                     reads[asyncio.create_task(self._read_chunk(node, stripe_index))] = node
-                done, _ = await asyncio.wait(reads, timeout=limit_s, return_when=asyncio.FIRST_COMPLETED)
+                link_s = max(view.estimate_link_time_s(node, chunk_size) for node in reads.values())
+                done, _ = await asyncio.wait(reads, timeout=limit_s + link_s, return_when=asyncio.FIRST_COMPLETED)
                 if not done:
                     self._overdue_nodes.update(reads.values())
                     spare_count += 1

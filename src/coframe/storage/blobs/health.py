@@ -1,31 +1,23 @@
-"""The view of slow nodes that all processes of a node share. ``journal/peer-health.md`` has the design.
+"""One process's copy of the health view, and the evidence that its blob requests give for the node's failure detector.
 
 The requests of one stripe have equal sizes and start together, so their completion times compare the nodes under the
 same load. Saturation of all nodes delays every request, and makes no node lag.
 """
 
 import asyncio
-import contextlib
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
-from pathlib import Path
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 
-import structlog
-
-from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
-from coframe.protocol.errors import RefusalError
+from coframe.concurrency.timing import MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
 from coframe.protocol.health import HealthView
-from coframe.storage.blobs.file_io import list_names, run_compute_task
 
 LAG_TICK_S = TICK_S / 2  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
 MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
 HEDGE_LAG_FACTOR = 4  # A write gives a request up after this many times the lag limit.
 FURTHER_NODE_FACTOR = 3  # The score limit grows by this for each node that is slow already: the next costs more bytes.
-SLOW_DIRECTORY_NAME = "slow-nodes"
-ELECTED_DIRECTORY_NAME = "elected"
-
-logger = structlog.get_logger()
+MIN_RATE_SAMPLE_BYTES = 1 << 20
 
 Requests = Mapping[int, asyncio.Task[None]]
 
@@ -33,38 +25,37 @@ Requests = Mapping[int, asyncio.Task[None]]
 class PeerHealth:
     """A node *lags* while it owes this process an overdue reply, and new writes leave it out meanwhile.
 
-    So a node that is a little slower than the others gets the share of the writes that it can take. One that lags most
-    of the time, or fails the probes of ``probing.py``, is *suspected* until it passes them. This node's heartbeats vote
-    against it, and a majority of such votes *elects* a node as slow. Marker files tell all processes of this node
-    about both kinds of *slow* node. A write leaves out an elected one, and a suspected one only while it lags.
+    So a node that is a little slower than the others gets the share of the writes that it can take. This process
+    suspects one that lags most of the time, and reports that until the view shows it. A write leaves out an excluded
+    node, and a suspected one only while it lags.
     """
 
-    def __init__(self, blobs_directory: Path, node_index: int, node_count: int = 1) -> None:
+    def __init__(self, node_index: int, node_count: int) -> None:
         self.view = HealthView.build_initial(node_index, node_count)
-        self._directory = blobs_directory / SLOW_DIRECTORY_NAME
-        self._elected_directory = self._directory / ELECTED_DIRECTORY_NAME
-        self._node_index = node_index
+        self.unreported_suspicions: set[int] = set()
+        self._rates: dict[int, int] = {}  # The highest bytes a second to each distant node since the last report.
+        self._pending_bytes: Counter[int] = Counter()
+        self._delivered_bytes: Counter[int] = Counter()
         self._overdue_requests: dict[asyncio.Task[None], int] = {}
-        self._suspected_nodes: frozenset[int] = frozenset()
-        self.elected_nodes: frozenset[int] = frozenset()
-        self._change_count = 0  # Of the markers, by this process.
-        self._refresh_time = 0.0
-        self._refresher: asyncio.Task[None] | None = None
         self._scorer: asyncio.Task[None] | None = None
-        self._unwritten_markers: dict[int, asyncio.Task[None]] = {}
 
     def adopt_view(self, view: HealthView) -> None:
         self.view = view
+        self.unreported_suspicions -= view.suspected_nodes
 
-    def get_slow_nodes(self) -> frozenset[int]:
-        return self.get_suspected_nodes() | self.elected_nodes
+    def suspect_node(self, node_index: int) -> None:
+        if node_index < len(self.view.states) and node_index not in self.view.suspected_nodes:
+            self.unreported_suspicions.add(node_index)
+
+    def take_rates(self) -> dict[int, int]:
+        rates, self._rates = self._rates, {}
+        return rates
 
     def get_suspected_nodes(self) -> frozenset[int]:
-        """Return the nodes that any process of this node has found slow. Never waits for the disk."""
-        if time.monotonic() >= self._refresh_time and (self._refresher is None or self._refresher.done()):
-            self._refresh_time = time.monotonic() + HEARTBEAT_INTERVAL_S
-            self._refresher = asyncio.create_task(self.refresh_slow_nodes())
-        return self._suspected_nodes.union(self._unwritten_markers)
+        return self.view.suspected_nodes | self.unreported_suspicions
+
+    def get_slow_nodes(self) -> frozenset[int]:
+        return self.get_suspected_nodes() | self.view.excluded_nodes
 
     def list_lagging_nodes(self) -> list[int]:
         """Return the node with the oldest overdue request first."""
@@ -73,37 +64,21 @@ class PeerHealth:
     def is_avoided(self, node_index: int) -> bool:
         return node_index in self._overdue_requests.values() or node_index in self.get_slow_nodes()
 
-    async def refresh_slow_nodes(self) -> None:
-        change_count = self._change_count
-        with contextlib.suppress(RefusalError):
-            markers = await run_compute_task(
-                lambda: (_read_markers(self._directory), _read_markers(self._elected_directory))
+    @contextmanager
+    def measure_transfer(self, node_index: int, byte_count: int) -> Iterator[None]:
+        """The link's rate counts all bytes that the node acknowledges while this request is pending."""
+        started_at, initial_bytes = time.monotonic(), self._delivered_bytes[node_index]
+        self._pending_bytes[node_index] += byte_count
+        try:
+            yield
+        finally:
+            self._pending_bytes[node_index] -= byte_count
+        self._delivered_bytes[node_index] += byte_count
+        if byte_count >= MIN_RATE_SAMPLE_BYTES and (round_trip_s := self.view.get_round_trip_s(node_index)):
+            rate = (self._delivered_bytes[node_index] - initial_bytes) / max(
+                time.monotonic() - started_at, round_trip_s
             )
-            if change_count == self._change_count:  # Otherwise the listing can be older than the change.
-                self._suspected_nodes, self.elected_nodes = markers
-
-    async def set_elected_nodes(self, node_indices: Collection[int]) -> None:
-        """Only the core worker calls it. Raises ``RefusalError`` if the disk fails."""
-        marked_nodes = await run_compute_task(_read_markers, self._elected_directory)  # A refresh can be discarded.
-        for node_index in marked_nodes.difference(node_indices):
-            await run_compute_task((self._elected_directory / str(node_index)).unlink, True)
-        for node_index in set(node_indices) - marked_nodes:
-            await run_compute_task(_create_marker, self._elected_directory, node_index)
-        self.elected_nodes = frozenset(node_indices)
-        self._change_count += 1
-
-    def mark_slow(self, node_index: int) -> None:
-        if node_index not in self.get_suspected_nodes():
-            logger.warning("blob_peer_slow", peer=node_index)
-            self._unwritten_markers[node_index] = asyncio.create_task(self._write_marker(node_index))
-
-    async def mark_recovered(self, node_index: int) -> None:
-        if (write := self._unwritten_markers.get(node_index)) is not None:
-            await asyncio.wait([write])
-        await run_compute_task((self._directory / str(node_index)).unlink, True)
-        self._suspected_nodes -= {node_index}
-        self._change_count += 1
-        logger.info("blob_peer_recovered", peer=node_index)
+            self._rates[node_index] = max(self._rates.get(node_index, 0), round(rate))
 
     async def wait_for_requests(
         self,
@@ -118,7 +93,7 @@ class PeerHealth:
         Requests that were given up keep running, and their nodes lag until they end.
         ``can_replace`` returns whether a write can succeed without the given nodes.
         """
-        limit_s = await self.wait_until_overdue(requests, reference_count, byte_count)
+        limit_s = await self._wait_until_overdue(requests, reference_count, byte_count)
         for node_index in _list_pending_nodes(requests):
             self._record_overdue(node_index, requests[node_index])
         waited_s = limit_s
@@ -133,23 +108,31 @@ class PeerHealth:
             waited_s += LAG_TICK_S
         return nodes
 
-    async def wait_until_overdue(self, requests: Requests, reference_count: int, byte_count: int) -> float:
-        """Wait for the first ``reference_count`` requests, then up to the lag limit for the rest. Return that limit."""
+    async def close(self) -> None:
+        tasks = [*self._overdue_requests, self._scorer]
+        await asyncio.gather(*(task for task in tasks if task is not None and task.cancel()), return_exceptions=True)
+
+    async def _wait_until_overdue(self, requests: Requests, reference_count: int, byte_count: int) -> float:
+        """Wait for the first ``reference_count`` requests, then up to the lag limit for the rest. Return that limit.
+
+        A distant node also gets the time that its link needs for all that this process has sent to it.
+        """
         started_at = time.monotonic()
+        link_times_s = {
+            index: self.view.estimate_link_time_s(index, self._pending_bytes[index] + byte_count) for index in requests
+        }
         while len(requests) - len(pending := _list_pending_nodes(requests)) < reference_count:
             await asyncio.wait([requests[node] for node in pending], return_when=asyncio.FIRST_COMPLETED)
         limit_s = MIN_REQUEST_LAG_S + time.monotonic() - started_at
-        if requests.keys() - pending <= {self._node_index}:
+        if requests.keys() - pending <= {self.view.node_index}:
             limit_s += byte_count / MIN_LINK_BYTES_PER_S
-        for _ in range(round(limit_s / LAG_TICK_S)):
-            if not _list_pending_nodes(requests):
+        tick_count = 0
+        while pending := _list_pending_nodes(requests):
+            link_time_s = max((link_times_s[index] for index in pending - self.view.excluded_nodes), default=0)
+            if (tick_count := tick_count + 1) > round((limit_s + link_time_s) / LAG_TICK_S):
                 break
             await asyncio.wait(requests.values(), timeout=LAG_TICK_S)
         return limit_s
-
-    async def close(self) -> None:
-        tasks = [*self._overdue_requests, *self._unwritten_markers.values(), self._refresher, self._scorer]
-        await asyncio.gather(*(task for task in tasks if task is not None and task.cancel()), return_exceptions=True)
 
     def _record_overdue(self, node_index: int, request: asyncio.Task[None]) -> None:
         self._overdue_requests[request] = node_index
@@ -166,23 +149,7 @@ class PeerHealth:
             score_limit_s = SLOW_SCORE_S * FURTHER_NODE_FACTOR ** len(self.get_slow_nodes())
             for node_index in [node for node, count in tick_counts.items() if count * LAG_TICK_S >= score_limit_s]:
                 del tick_counts[node_index]
-                self.mark_slow(node_index)
-
-    async def _write_marker(self, node_index: int) -> None:
-        with contextlib.suppress(RefusalError):
-            await run_compute_task(_create_marker, self._directory, node_index)
-        self._suspected_nodes |= {node_index}
-        self._change_count += 1
-        del self._unwritten_markers[node_index]
-
-
-def _create_marker(directory: Path, node_index: int) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
-    (directory / str(node_index)).touch()
-
-
-def _read_markers(directory: Path) -> frozenset[int]:
-    return frozenset(int(name) for name in list_names(directory) if name.isdecimal())
+                self.suspect_node(node_index)
 
 
 def _list_pending_nodes(requests: Requests) -> set[int]:

@@ -38,7 +38,6 @@ from coframe.storage.blobs.maintenance_plan import (
     list_new_rounds,
     select_readable_blobs,
 )
-from coframe.storage.blobs.probing import PeerProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
 from coframe.storage.blobs.round_checks import RoundChecks
 from coframe.storage.blobs.scheduling import run_tasks
@@ -145,9 +144,8 @@ class Maintenance:
 
     async def run(self) -> None:
         try:
-            prober = PeerProber(self._store.peers)
             scrubs = run_periodically(self._scrub_and_log, self._store.options.scrub_interval_s)
-            await run_tasks([self._repeat_passes(), scrubs, prober.run(), self._maintain_markers()])
+            await run_tasks([self._repeat_passes(), scrubs, self._maintain_markers()])
         finally:
             if self._transfer is not None and self._transfer[1].cancel():
                 await asyncio.wait([self._transfer[1]])

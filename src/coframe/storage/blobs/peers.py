@@ -11,8 +11,7 @@ from contextlib import suppress
 
 import structlog
 
-from coframe.concurrency.losses import record_loss
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
@@ -25,6 +24,7 @@ from coframe.storage.blobs.service import EMPTY_BODY, handle_request
 PING_TICK_COUNT = 2
 FAILURE_TICK_COUNT = 10  # Silence is counted in ticks, so that a stall of this process is not blamed on the peer.
 RECONNECT_TICK_COUNT = 30  # A new connection needs three round trips, and must succeed also on a slow link.
+SILENT_ROUND_TRIP_COUNT = 4  # Beyond either count: a new connection, and a retransmission.
 MAX_UNANSWERED_TICK_COUNT = 40  # Also if the peer sends requests: the link may be cut in one direction.
 REQUEST_TIMEOUT_S = 10 * FAILURE_TIMEOUT_S  # For a peer that answers pings, but whose disk hangs.
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
@@ -38,7 +38,10 @@ logger = structlog.get_logger()
 class Peer:
     """The connections to one other node: one for control requests, and a few for chunks."""
 
-    def __init__(self, network: PeerNetwork, node_index: int, on_loss: Callable[[int], None]) -> None:
+    def __init__(
+        self, network: PeerNetwork, node_index: int, health: PeerHealth, on_loss: Callable[[int], None]
+    ) -> None:
+        self._health = health
         self.is_live = True
         self._on_loss = on_loss
         self._network = network
@@ -84,7 +87,8 @@ class Peer:
             channel = self._open_channel(CONTROL_INDEX)
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                return await channel.send_request(request, body)
+                with self._health.measure_transfer(self._node_index, len(body)):
+                    return await channel.send_request(request, body)
         except TimeoutError:
             channel.close(ConnectionAbortedError(f"a request took over {REQUEST_TIMEOUT_S} s"))
             raise
@@ -108,7 +112,10 @@ class Peer:
                 await asyncio.sleep(TICK_S)
                 self._silent_tick_count += 1
                 self._unanswered_tick_count += 1
-                if self._silent_tick_count >= (FAILURE_TICK_COUNT if self.is_live else RECONNECT_TICK_COUNT):
+                link_s = SILENT_ROUND_TRIP_COUNT * self._health.view.get_round_trip_s(self._node_index)
+                if self._silent_tick_count - link_s / TICK_S >= (
+                    FAILURE_TICK_COUNT if self.is_live else RECONNECT_TICK_COUNT
+                ):
                     self._mark_unreachable()
                 elif (self._unanswered_tick_count >= PING_TICK_COUNT or not self.is_live) and (not ping or ping.done()):
                     ping = asyncio.create_task(self._send_ping())
@@ -139,13 +146,15 @@ class PeerGroup:
         self.node_index = network.node_index
         self.node_count = len(network.addresses)
         self.fault_tolerance = get_fault_tolerance(self.node_count)
-        self.health = PeerHealth(directory.path, network.node_index, self.node_count)
+        self.health = PeerHealth(network.node_index, self.node_count)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
         self.readable_nodes = range(len(network.all_addresses))  # The serving nodes, then the draining ones.
         self._peers = {
-            index: Peer(network, index, self._record_loss) for index in self.readable_nodes if index != self.node_index
+            index: Peer(network, index, self.health, self._record_loss)
+            for index in self.readable_nodes
+            if index != self.node_index
         }
         self._lost_at: dict[int, float] = {}
 
@@ -154,10 +163,6 @@ class PeerGroup:
 
     def reaches_majority(self) -> bool:
         return len(self.list_live_nodes()) > self.fault_tolerance
-
-    def get_lagging_votes(self) -> frozenset[int]:
-        """Return the suspected nodes, and this one if it reaches no majority of the peer ports and so cannot write."""
-        return self.health.get_suspected_nodes().union([] if self.reaches_majority() else [self.node_index])
 
     def record_request(self, sender_index: int) -> None:
         if sender_index in self._peers:
@@ -220,10 +225,10 @@ class PeerGroup:
 
     def _record_loss(self, node_index: int) -> None:
         """A congested link loses and regains its connections, and each write that tries it in between stalls."""
-        is_flapping = record_loss(self._lost_at, node_index)
-        stable_nodes = [node for node in self.list_live_nodes() if not self._was_lost_recently(node)]
+        is_flapping, self._lost_at[node_index] = self._was_lost_within(node_index, SLOW_NODE_EXPIRY_S), time.monotonic()
+        stable_nodes = [node for node in self.list_live_nodes() if not self._was_lost_within(node, FAILURE_TIMEOUT_S)]
         if is_flapping and len(stable_nodes) > self.fault_tolerance:
-            self.health.mark_slow(node_index)
+            self.health.suspect_node(node_index)
 
-    def _was_lost_recently(self, node_index: int) -> bool:
-        return time.monotonic() - self._lost_at.get(node_index, -math.inf) < FAILURE_TIMEOUT_S
+    def _was_lost_within(self, node_index: int, duration_s: float) -> bool:
+        return time.monotonic() - self._lost_at.get(node_index, -math.inf) < duration_s

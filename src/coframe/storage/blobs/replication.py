@@ -175,7 +175,7 @@ class Replication:
         lagging_nodes = health.list_lagging_nodes()
         suspected_nodes = health.get_suspected_nodes().union(self._errors).intersection(lagging_nodes)
         suspected_nodes |= health.get_suspected_nodes().intersection(self._errors)  # Or once it has failed this write.
-        avoided_nodes = set(candidates) & (health.elected_nodes | suspected_nodes | full_nodes)
+        avoided_nodes = set(candidates) & (health.view.excluded_nodes | suspected_nodes | full_nodes)
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
             avoided_nodes = set(lagging_nodes[:1])
