@@ -30,12 +30,13 @@ GROUP_COUNT = 5
 
 
 def time_stage(name: str, run_stage: Callable[[], T], repeat_count: int = 7) -> T:
-    result, durations = run_stage(), []
+    result, durations, start_cpu_s = run_stage(), [], time.process_time()
     for _ in range(repeat_count):
         start_time = time.perf_counter()
         run_stage()
         durations.append(1000 * (time.perf_counter() - start_time))
-    print(f"| {name} | {statistics.median(durations):.0f} ms ({min(durations):.0f} to {max(durations):.0f}) |")
+    wall = f"{statistics.median(durations):.0f} ms ({min(durations):.0f} to {max(durations):.0f})"
+    print(f"| {name} | {wall} | {1000 * (time.process_time() - start_cpu_s) / repeat_count:.0f} ms of CPU time |")
     return result
 
 
@@ -55,7 +56,7 @@ def main() -> None:
     verdict = time_stage("Align, gate and add one delta", lambda: context.evaluate_without_audit(payload, partial_sum))
     accepted = [SiteResult(verdict)] * 8  # The warm-up and the repeats each added it.
     export = time_stage("Export a whole partial sum", lambda: partial_sum.export_stripe(stripe))
-    update, checksum = time_stage("Encode the update", lambda: context.combine_stripe(stripe, [export], accepted))
+    update, checksum = time_stage("Encode the update", lambda: context.combine_stripe(stripe, [partial_sum], accepted))
     weights = np.zeros_like(delta)
     time_stage("Apply and validate it", lambda: context.finish_revision(update, [checksum], accepted, weights))
     time_stage("Apply it at a site", lambda: context.rules.update_codec.apply_update(weights, update, weights))

@@ -63,7 +63,6 @@ class SimulatedContext:
         self.config, self.record, self.secret = config, record, secret
         self.base_weights = np.frombuffer(weights, "<i4")
         self._world = world
-        self._last_exports: Sequence[bytes] = ()
 
     def verify_verdict_inputs(self) -> None:
         """A simulated input changes only if a test replaces this method."""
@@ -145,18 +144,19 @@ class SimulatedContext:
     def combine_stripe(
         self,
         stripe: Stripe,
-        exports: Sequence[bytes],
+        partial_sums: Sequence[SimulatedSum | bytes],
         _accepted: Sequence[Submission],
         _capped_payloads: Sequence[bytes],
-        fills: SimulatedSum | None,
+        *fills: SimulatedSum | None,
     ) -> tuple[bytes, int]:
-        if exports is not self._last_exports:  # A node encodes each stripe twice.
-            self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
-        self._last_exports = exports
         if self._world.nodes[PROCESS.get().host].fails_stripes:
             raise RuntimeError("can't start new thread")
-        total = sum(np.frombuffer(export, np.int32) for export in exports)
-        return (total + (fills.values[stripe.start : stripe.end] if fills else 0)).tobytes(), int(total.sum())
+
+        def read_sums(item: SimulatedSum | bytes) -> np.ndarray:
+            return np.frombuffer(item.export_stripe(stripe) if isinstance(item, SimulatedSum) else item, np.int32)
+
+        total = sum(map(read_sums, partial_sums))
+        return sum(map(read_sums, filter(None, fills)), total).tobytes(), int(total.sum())
 
     def confirm_references(self) -> None:
         """The simulated gates have no references."""

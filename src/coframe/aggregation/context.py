@@ -24,7 +24,9 @@ from coframe.aggregation.partial_sum import (
     PartialSum,
     Stripe,
     add_contribution,
+    add_contribution_part,
     add_packed_sums,
+    add_segment,
     split_export,
     split_stripes,
 )
@@ -41,7 +43,7 @@ from coframe.aggregation.shares import (
     update_shares,
 )
 from coframe.aggregation.site_votes import count_votes
-from coframe.aggregation.threads import map_in_threads
+from coframe.aggregation.threads import Segment, map_in_threads, split_segments
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.aggregation.weight_cap import cap_weights
 from coframe.audit.scheme import AuditScheme
@@ -269,47 +271,50 @@ class RoundContext:
 
     def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None) -> int:
         """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition."""
-        layers: DeltaLayers
+        segments: Iterable[Segment]
         if term.blob.kind is BlobKind.SUBMISSION:
-            parsed = self._parse_payload(content)
-            _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
+            segments = split_segments(self._align_payload(content))
         elif term.blob == self.record.base_weights:
-            layers = [DeltaLayer(np.frombuffer(content, "<i4"))]
+            segments = split_segments([DeltaLayer(np.frombuffer(content, "<i4"))])
         else:
-            layers = [DeltaLayer(self.rules.apply_update(np.zeros_like(self.base_weights), content))]
+            chunks = self.rules.update_codec.decode_chunks(content, len(self.base_weights))
+            segments = (Segment(0, start, DeltaLayer(values)) for start, values in chunks)
         excess_bits = max(0, abs(term.factor).bit_length() - FACTOR_BITS)
         factor, shift = (
             abs(term.factor) >> excess_bits,
             FACTOR_BITS + self.config.gates.contribution_shift - excess_bits,
         )
-        sign = -1 if term.factor < 0 else 1
-        return add_contribution(Contribution(layers, factor, max(0, shift), self._checksum_key, sign), fills)
+        contribution = Contribution((), factor, max(0, shift), self._checksum_key, -1 if term.factor < 0 else 1)
+        return sum(add_segment(contribution, fills, segment) for segment in segments) % CHECKSUM_MODULUS
 
     def combine_stripe(
         self,
         stripe: Stripe,
-        exported_buffers: Iterable[Bytes],
+        partial_sums: Sequence[PartialSum | Bytes],
         accepted: Sequence[Decided],
         capped_payloads: Sequence[Bytes] = (),
-        fills: PartialSum | None = None,
+        *fills: PartialSum | None,
     ) -> tuple[memoryview, int]:
-        """Return the part of the update blob for ``stripe``, and the checksum of the total of the exports.
+        """Return the part of the update blob for ``stripe``, and the checksum of the total of ``partial_sums``.
 
-        ``capped_payloads`` are those of ``list_capped_deltas(accepted)``, in its order. ``fills`` is the sum of
-        ``list_fill_terms(accepted)``.
+        Each of ``partial_sums`` is whole, or an export of ``stripe``. ``capped_payloads`` are those of
+        ``list_capped_deltas(accepted)``, in its order. ``fills`` add up to ``list_fill_terms(accepted)``.
         """
         parts, step = stripe.split_parts(), self.compute_outer_step(self._sum_weights(accepted))
-        exports = [split_export(stripe, export, parts) for export in exported_buffers]
-        buffers = [self._export_cap_correction(stripe, accepted, capped_payloads)]
-        buffers.append(None if fills is None else fills.export_stripe(stripe))
-        corrections = [split_export(stripe, buffer, parts) for buffer in buffers if buffer is not None]
+        whole_sums = [item for item in partial_sums if isinstance(item, PartialSum)]
+        exports = [split_export(stripe, item, parts) for item in partial_sums if not isinstance(item, PartialSum)]
+        corrections = self._list_cap_corrections(accepted, capped_payloads)
 
         def combine_part(index: int) -> tuple[Bytes, int]:
             start, end = parts[index]
             sums = add_packed_sums(parts[index], [export[index] for export in exports])
+            for whole_sum in whole_sums:
+                sums += whole_sum.get_sums(parts[index])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
+            for fill in filter(None, fills):
+                sums += fill.get_sums(parts[index])
             for correction in corrections:
-                _native.add_packed_sums(sums, correction[index])
+                add_contribution_part(correction, parts[index], sums)
             previous = self._previous_chunks[start // CHUNK_LENGTH] if self._previous_chunks else b""
             return self.rules.update_codec.encode_part(sums, self.base_weights[start:end], step, previous), checksum
 
@@ -426,28 +431,33 @@ class RoundContext:
     def _sum_weights(self, accepted: Sequence[Decided]) -> int:
         return sum(self._cap_weights(accepted))
 
-    def _export_cap_correction(
-        self, stripe: Stripe, accepted: Sequence[Decided], payloads: Sequence[Bytes]
-    ) -> Bytes | None:
-        """Return the sum that replaces the contribution of each capped delta by one with its capped weight."""
+    def _list_cap_corrections(self, accepted: Sequence[Decided], payloads: Sequence[Bytes]) -> list[Contribution]:
+        """Return what replaces the contribution of each capped delta by one with its capped weight."""
         rows = zip(_list_measurements(accepted), self._cap_weights(accepted), strict=True)
         capped = [(measurements, weight) for measurements, weight in rows if weight < measurements.weight]
         if len(payloads) != len(capped):
             raise CoframeError(f"capped_payloads has {len(payloads)} entries, expected {len(capped)}")
-        if not capped:
-            return None
-        correction = self.create_partial_sum()
-        for payload, (measurements, weight) in zip(payloads, capped, strict=True):
-            layers = self._add_payload("a capped delta", payload, measurements, correction, -1)
-            add_contribution(self._describe_contribution(layers, replace(measurements, weight=weight)), correction)
-        return correction.export_stripe(stripe)
+
+        def correct_delta(index: int) -> list[Contribution]:
+            measured, weight = capped[index]
+            layers = self._add_payload("a capped delta", payloads[index], measured, None, 1)
+            return [
+                self._describe_contribution(layers, measured, -1),
+                self._describe_contribution(layers, replace(measured, weight=weight)),
+            ]
+
+        pairs = map_in_threads(correct_delta, range(len(capped)), self._limit_thread_count(_PUBLICATION_THREAD_COUNT))
+        return [correction for pair in pairs for correction in pair]
+
+    def _align_payload(self, payload: Bytes) -> DeltaLayers:
+        parsed = self._parse_payload(payload)
+        return self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))[1]
 
     def _add_payload(
-        self, subject: str, payload: Bytes, measurements: Measurements, partial_sum: PartialSum, sign: int
+        self, subject: str, payload: Bytes, measurements: Measurements, partial_sum: PartialSum | None, sign: int
     ) -> DeltaLayers:
         """Return the aligned delta. Raises ``IntegrityError`` unless it has the checksum in ``measurements``."""
-        parsed = self._parse_payload(payload)
-        _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
+        layers = self._align_payload(payload)
         checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
         if checksum != measurements.checksum:
             raise IntegrityError(

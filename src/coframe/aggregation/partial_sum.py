@@ -3,6 +3,7 @@
 import struct
 import threading
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -67,7 +68,7 @@ class PartialSum:
 
     def __init__(self, parameter_count: int) -> None:
         self.parameter_count = parameter_count
-        self._sums = np.empty(get_block_count(parameter_count) * BLOCK_LENGTH, np.int32)
+        self._sums = np.frombuffer(allocate_buffer(4 * get_block_count(parameter_count) * BLOCK_LENGTH), np.int32)
         self._segment_locks = [threading.Lock() for _ in range(0, parameter_count, SEGMENT_LENGTH)]
         self.clear()  # Touches every page now, before the round's traffic.
 
@@ -83,10 +84,13 @@ class PartialSum:
         with self._segment_locks[offset // SEGMENT_LENGTH]:
             return _native.add_contribution(self._sums[segment.indices], delta, offset, *contribution[1:])
 
+    def get_sums(self, stripe: Stripe) -> NDArray[np.int32]:
+        """Return a view of whole blocks. No addition may be running."""
+        return self._sums[stripe.start : stripe.start + get_block_count(stripe.end - stripe.start) * BLOCK_LENGTH]
+
     def export_stripe(self, stripe: Stripe) -> memoryview:
         """Return the sums of ``stripe``, each block in as few bytes as its values need. No addition may be running."""
-        block_count = get_block_count(stripe.end - stripe.start)
-        sums = self._sums[stripe.start : stripe.start + block_count * BLOCK_LENGTH]
+        block_count, sums = get_block_count(stripe.end - stripe.start), self.get_sums(stripe)
         output = allocate_buffer(_EXPORT_HEADER.size + block_count + sums.nbytes)
         output[: _EXPORT_HEADER.size] = _encode_export_header(stripe)
         return output[: _EXPORT_HEADER.size + _native.pack_sums(sums, output[_EXPORT_HEADER.size :])]
@@ -95,12 +99,27 @@ class PartialSum:
 def add_contribution(contribution: Contribution, partial_sum: PartialSum | None, thread_count: int = 1) -> int:
     """Return the checksum of ``contribution``, and add it to ``partial_sum`` in the same pass."""
 
-    def add_segment(segment: Segment) -> int:
-        if partial_sum is None:
-            return _native.add_contribution(_NO_SUMS, segment.delta, segment.offset, *contribution[1:])
-        return partial_sum.add_segment(contribution, segment)
+    segments = split_segments(contribution.layers)
+    return (
+        sum(map_in_threads(partial(add_segment, contribution, partial_sum), segments, thread_count)) % CHECKSUM_MODULUS
+    )
 
-    return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
+
+def add_segment(contribution: Contribution, partial_sum: PartialSum | None, segment: Segment) -> int:
+    """As ``add_contribution``, with ``segment`` in place of the contribution's layers."""
+    if partial_sum is None:
+        return _native.add_contribution(_NO_SUMS, segment.delta, segment.offset, *contribution[1:])
+    return partial_sum.add_segment(contribution, segment)
+
+
+def add_contribution_part(contribution: Contribution, part: Stripe, sums: NDArray[np.int32]) -> None:
+    """Add to ``sums``, which are those of ``part``."""
+    offset = 0
+    for codes, step in contribution.layers:
+        if (start := max(part.start, offset)) < (end := min(part.end, offset + codes.size)):
+            delta = DeltaLayer(codes.reshape(-1)[start - offset : end - offset], step)
+            _native.add_contribution(sums[start - part.start : end - part.start], delta, start, *contribution[1:])
+        offset += codes.size
 
 
 def split_export(stripe: Stripe, export: Bytes, parts: Sequence[Stripe]) -> list[memoryview]:

@@ -7,6 +7,8 @@ format version.
 
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -68,6 +70,15 @@ class UpdateCodec(ABC):
         if offsets[-1] != len(data):
             raise IntegrityError(f"update has {len(data)} bytes, expected {offsets[-1]} for {weight_count} weights")
         return offsets
+
+    def decode_chunks(self, update: Bytes, weight_count: int) -> Iterator[tuple[int, NDArray[np.int32]]]:
+        """Yield each chunk's first weight index and its values, which the next chunk overwrites."""
+        data, offsets = memoryview(update).cast("B"), self.list_chunk_offsets(update, weight_count)
+        zeros, values = np.zeros((2, CHUNK_LENGTH), np.int32)
+        for start, (offset, end) in zip(range(0, weight_count, CHUNK_LENGTH), pairwise(offsets), strict=True):
+            length = min(CHUNK_LENGTH, weight_count - start)
+            self.apply_part(zeros[:length], data[offset:end], values[:length])
+            yield start, values[:length]
 
     def apply_and_measure_update(
         self, base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32], thread_count: int = 1

@@ -188,9 +188,7 @@ class Recomputer:
         capped = context.list_capped_deltas(accepted)
         payloads = [await self.read_blob(submission.commitment.message.payload) for submission in capped]
         return await self.run_in_thread(
-            lambda: context.combine_stripe(
-                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted, payloads, fills
-            )
+            lambda: context.combine_stripe(stripe, [partial_sum, *worker_sums], accepted, payloads, fills)
         )
 
     async def combine_deltas(

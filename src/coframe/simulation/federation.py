@@ -182,7 +182,6 @@ class Federation:
     ) -> tuple[memoryview, int]:
         """Return the update and its checksum."""
         (stripe,) = context.split_stripes(1)
-        exports = [partial_sum.export_stripe(stripe) for partial_sum in set(partial_sums)]
         accepted = _list_accepted(verdicts)
         payloads = [self._payloads[entry.verdict.measurements] for entry in context.list_capped_deltas(accepted)]
         terms = context.list_fill_terms(accepted)
@@ -190,7 +189,7 @@ class Federation:
         blobs = self._blobs | {context.record.base_weights: context.base_weights.data.cast("B")}
         for term in terms:
             context.add_fill_term(term, blobs[term.blob], fills)
-        return context.combine_stripe(stripe, exports, accepted, payloads, fills)
+        return context.combine_stripe(stripe, list(set(partial_sums)), accepted, payloads, fills)
 
     def run_round(self, sites: Sequence[FederatedSite]) -> FederatedRound:
         context = self.open_round()

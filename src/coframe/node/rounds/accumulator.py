@@ -16,7 +16,6 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
-from coframe.node.rounds.fills import FillReader
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
@@ -70,7 +69,6 @@ class Accumulator:
         self.context = context
         self.partial_sum = partial_sum
         self.threads = threads
-        self.fill_reader = FillReader(context, blobs)
         self.clear_count = 0
         self._blobs = blobs
         self._is_cross_checked = is_cross_checked
@@ -181,7 +179,10 @@ class Accumulator:
                 await self._adjust_sum(share, scope)
 
     async def export_stripe(self, share: Sequence[Submission], stripe: Stripe) -> Bytes:
-        """Export a sum of exactly ``share``. The round must be sealed: no evaluation adds after this."""
+        return await self.read_sum(share, lambda partial_sum: partial_sum.export_stripe(stripe))
+
+    async def read_sum(self, share: Sequence[Submission], read: Callable[[PartialSum], T]) -> T:
+        """Run ``read`` on a sum of exactly ``share``. The round must be sealed: no evaluation adds after this."""
         self._is_sealed = True
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
@@ -192,7 +193,7 @@ class Accumulator:
                 if self._contributions.keys() - {submission.participant for submission in share}:
                     await self._clear_sum()
                 raise
-            return await self._run_in_thread(self.threads.adders, partial(self.partial_sum.export_stripe, stripe))
+            return await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
 
     async def clear_sum(self) -> None:
         async with self._lock:

@@ -15,7 +15,7 @@ from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.control import ControlClient
@@ -27,6 +27,7 @@ from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.cross_check import Attestations, CrossCheck
 from coframe.node.rounds.evaluator import Evaluator
+from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
@@ -54,6 +55,7 @@ class ActiveRound:
     accumulator: Accumulator
     checkers: CheckerSelection
     cross_check: CrossCheck
+    fills: FillSum
 
 
 def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
@@ -166,6 +168,11 @@ class RoundFollower:
             evaluator.run(),
             active.cross_check.run(),
             keeper.run(),
+            active.fills.add_expected_terms(
+                active.table,
+                lambda: self._is_cross_checked() and self._peers.node_index in self.checkers.nodes,
+                lambda: active.clock.get_time() + FAILOVER_S >= active.record.deadline_ms / 1000,
+            ),
             self._report_progress(active, evaluator),
         )
         return False
@@ -208,4 +215,5 @@ class RoundFollower:
         table.listeners.append(record_slot)
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
-        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers, cross_check)
+        fills = FillSum(context, self._blobs, roster)
+        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills)

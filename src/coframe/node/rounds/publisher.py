@@ -81,5 +81,5 @@ class Publisher:
         while True:
             await director.failures.wait_for_change(None)
             accepted = select_accepted(await active.table.read_sealed_submissions())
-            if (lost := tuple(await active.accumulator.fill_reader.find_lost_sites(accepted))) != plan.lost_sites:
+            if (lost := tuple(await active.fills.find_lost_sites(accepted))) != plan.lost_sites:
                 return lost

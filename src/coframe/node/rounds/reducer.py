@@ -17,7 +17,7 @@ from aiohttp import ClientResponse, web
 from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.input_checksum import ChangedInputError
-from coframe.aggregation.partial_sum import Stripe
+from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.core_groups import repeat_on_other_cores
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
@@ -31,6 +31,7 @@ from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.rounds import Submission
 from coframe.storage.crash_points import CrashPoint, InjectedFault, is_fault_injected, reach_crash_point
 
 SUM_STRIPE_PATH = "/sum-stripe"
@@ -83,11 +84,6 @@ def compute_twice(subject: str, function: Callable[[], T]) -> T:
     if first != second:
         raise IntegrityError(f"two computations of {subject} differ; test this machine's memory")
     return first
-
-
-def list_omitted_sites(sealed: SealedRound, plan: Plan) -> list[str]:
-    """Return the sites whose reference deltas the round omits."""
-    return sorted({*sealed.removed_sites, *plan.lost_sites})
 
 
 class Reducer:
@@ -146,7 +142,11 @@ class Reducer:
         return join_update_stripes(plan.node_indices, stripes), [stripe.sum_checksum for stripe in stripes]
 
     async def _handle_sum_stripe(self, request: web.Request) -> web.StreamResponse:
-        data = await self._export_sum_stripe(await self.read_plan(request), int(request.match_info["node_index"]))
+        plan = await self.read_plan(request)
+        sealed = await self._seals.read_sealed_round(plan.round_number)
+        stripe = _get_stripe(sealed.active, plan, int(request.match_info["node_index"]))
+        with self.handle_local_failure():
+            data = await sealed.active.accumulator.export_stripe(self._list_share(sealed, plan), stripe)
         return await send_buffer(request, data)
 
     async def _handle_update_stripe(self, request: web.Request) -> web.StreamResponse:
@@ -186,21 +186,21 @@ class Reducer:
             await asyncio.sleep(FAILURE_TIMEOUT_S)
         raise UnavailableError(f"nodes {plan.node_indices} have sent no part of a stripe for {timeout_s:.1f} s")
 
-    async def _export_sum_stripe(self, plan: Plan, destination_index: int) -> Bytes:
-        active, _, _, accepted, _ = await self._seals.read_sealed_round(plan.round_number)
-        share = [
+    def _list_share(self, sealed: SealedRound, plan: Plan) -> list[Submission]:
+        slots = sealed.active.table.slots
+        return [
             submission
-            for submission in accepted
-            if select_evaluator(active.table.slots[submission.participant], plan.node_indices) == self._node_index
+            for submission in sealed.accepted
+            if select_evaluator(slots[submission.participant], plan.node_indices) == self._node_index
         ]
-        with self.handle_local_failure():
-            return await active.accumulator.export_stripe(share, _get_stripe(active, plan, destination_index))
 
-    async def _get_sum_stripe(self, plan: Plan, source_index: int) -> Bytes:
+    async def _get_sum_stripe(self, sealed: SealedRound, plan: Plan, source_index: int) -> list[Bytes]:
+        """This node's own sum is only completed here. The encoding reads it in place."""
         if source_index == self._node_index:
-            return await self._export_sum_stripe(plan, self._node_index)
+            with self.handle_local_failure():
+                return await sealed.active.accumulator.read_sum(self._list_share(sealed, plan), lambda _: [])
         async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
-            return await self._receive_stripe(response)
+            return [await self._receive_stripe(response)]
 
     async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
         if source_index == self._node_index:
@@ -218,40 +218,46 @@ class Reducer:
     async def _combine_stripe(self, plan: Plan) -> UpdateStripe:
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         active, accepted = sealed.active, sealed.accepted
-        context, fill_reader = active.accumulator.context, active.accumulator.fill_reader
-        is_repeated = self._checkers.region_count == 1
-        if plan.lost_sites and not set(plan.lost_sites) <= set(await fill_reader.find_lost_sites(accepted)):
+        context, is_repeated = active.accumulator.context, self._checkers.region_count == 1
+        if plan.lost_sites and not set(plan.lost_sites) <= set(await active.fills.find_lost_sites(accepted)):
             raise UnavailableError(f"node {self._node_index} can read a reference delta that the plan omits")
-        sum_fills = fill_reader.sum_fills(accepted, list_omitted_sites(sealed, plan), is_repeated)
-        fill_task = start_task(times.measure_stage("fills_s", sum_fills))
-        try:
-            exports = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_sum_stripe))
-            with self.handle_local_failure():
-                fills = await fill_task
-        finally:
-            fill_task.cancel()
+        stripe, errors = _get_stripe(active, plan, self._node_index), []
         if is_fault_injected(InjectedFault.WRONG_SUM):
-            fills = fills or context.create_partial_sum()
-            fills.inject_error()
-        capped = context.list_capped_deltas(accepted)
-        payloads = await asyncio.gather(*(self._runtime.blobs.get(item.payload) for item in capped))
+            errors.append(context.create_partial_sum())
+            errors[0].inject_error()
 
-        def encode_stripe() -> UpdateStripe:
-            stripe = _get_stripe(active, plan, self._node_index)
-            data, checksum = context.combine_stripe(stripe, exports, accepted, payloads, fills)
+        async def prepare_corrections() -> list[Bytes]:
+            """Return the payloads of the capped deltas."""
+            reads = [start_task(self._runtime.blobs.get(item.payload)) for item in context.list_capped_deltas(accepted)]
+            with self.handle_local_failure():
+                async with active.fills.hold_sum(accepted, plan.lost_sites, is_repeated):
+                    return [await read for read in reads]
+
+        corrections = start_task(times.measure_stage("corrections_s", prepare_corrections()))
+        try:
+            exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripe, sealed))
+            exports = [export for reply in await times.measure_stage("exchange_s", exchange) for export in reply]
+            payloads = await corrections
+        finally:
+            corrections.cancel()
+
+        def encode_stripe(fills: PartialSum | None, own_sum: PartialSum) -> UpdateStripe:
+            data, checksum = context.combine_stripe(stripe, [own_sum, *exports], accepted, payloads, fills, *errors)
             return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
 
-        def encode_stripe_twice() -> UpdateStripe:
-            stripe = compute_twice(f"the stripe of node {self._node_index}", encode_stripe)
+        def encode_stripe_twice(fills: PartialSum | None, own_sum: PartialSum) -> UpdateStripe:
+            result = compute_twice(f"the stripe of node {self._node_index}", partial(encode_stripe, fills, own_sum))
             try:
                 context.verify_inputs()
             except IntegrityError as error:
                 raise ChangedInputError(f"an input of the update has changed in memory: {error}") from error
-            return stripe
+            return result
 
         with self.handle_local_failure():
-            encoding = asyncio.to_thread(encode_stripe_twice if is_repeated else encode_stripe)
-            result = await times.measure_stage("encoding_s", encoding)
+            async with active.fills.hold_sum(accepted, plan.lost_sites, is_repeated) as fills:
+                encode = partial(encode_stripe_twice if is_repeated else encode_stripe, fills)
+                encoding = active.accumulator.read_sum(self._list_share(sealed, plan), encode)
+                result = await times.measure_stage("encoding_s", encoding)
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result

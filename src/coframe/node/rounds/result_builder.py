@@ -20,7 +20,7 @@ from coframe.formats import get_round_format
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.ending import Combination, RoundEnding, SignedEnding, build_ending, build_report
-from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, Plan, Reducer, compute_twice, list_omitted_sites
+from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, Plan, Reducer, compute_twice
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.runtime import NodeRuntime
@@ -125,7 +125,7 @@ class ResultBuilder:
         """Also return whether this node has stored every blob that the ending names."""
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
-        active, state, submissions, accepted, _ = sealed
+        active, state, submissions, accepted = sealed
         context, gates = active.accumulator.context, active.config.gates
         store = _RoundBlobs(self._runtime.blobs, plan.round_number)
         rules = get_round_format(active.record.version).combining
@@ -147,7 +147,7 @@ class ResultBuilder:
         def review_result() -> RoundReview | UnsetType:
             review = rules.review_result(gates, deltas_review, verdicts, combination.metrics)
             update = combination.revision.update if combination.revision else None
-            omitted_sites = list_omitted_sites(sealed, plan)
+            omitted_sites = active.fills.list_omitted_sites(plan.lost_sites)
             return context.review_shares(review, accepted, update, combination.metrics, omitted_sites)
 
         def encode_report() -> tuple[bytes, RoundEnding]:

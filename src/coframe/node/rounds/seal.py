@@ -10,7 +10,6 @@ from coframe.concurrency.tasks import Notifier
 from coframe.concurrency.timing import TICK_S
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.state.ledger import RoundState
-from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import Submission, select_accepted
@@ -21,14 +20,12 @@ class SealedRound(NamedTuple):
     state: RoundState  # It may still be open, if every site has a verdict.
     submissions: Sequence[Submission]
     accepted: Sequence[Submission]
-    removed_sites: Sequence[str]  # They have a reference delta, but have left the roster.
 
 
 class SealReader:
-    def __init__(self, view: RoundView, follower: RoundFollower, records: Records, wakeups: Notifier) -> None:
+    def __init__(self, view: RoundView, follower: RoundFollower, wakeups: Notifier) -> None:
         self._view = view
         self._follower = follower
-        self._records = records
         self._wakeups = wakeups
 
     def _is_closed(self, active: ActiveRound) -> bool:
@@ -41,9 +38,11 @@ class SealReader:
         """Return the number of a later round, once this node knows of no delta that lacks a verdict."""
         while True:
             active = self._follower.active
-            is_later = active is not None and active.record.round_number > previous_round_number
-            if active is not None and is_later and not active.table.pending and self._is_closed(active):
-                return active.record.round_number
+            if active is not None and active.record.round_number > previous_round_number and self._is_closed(active):
+                with suppress(UnavailableError):  # These reads overlap with the last audits.
+                    await active.table.read_closed_slots()
+                if not active.table.pending:
+                    return active.record.round_number
             await self._wakeups.wait_for_change(None)
 
     async def read_sealed_round(self, round_number: int) -> SealedRound:
@@ -51,12 +50,9 @@ class SealReader:
         while True:
             active = await self._follower.wait_for_round(round_number)
             if self._is_closed(active):
-                state, shares = self._view.state, active.accumulator.context.record.get_history().shares
                 with suppress(UnavailableError):
-                    submissions = await active.table.read_sealed_submissions()
-                    roster = await self._records.get_roster(active.record.roster)
-                    removed_sites = shares.list_removed_sites(roster) if shares else []
-                    return SealedRound(active, state, submissions, select_accepted(submissions), removed_sites)
+                    state, submissions = self._view.state, await active.table.read_sealed_submissions()
+                    return SealedRound(active, state, submissions, select_accepted(submissions))
             await self._wakeups.wait_for_change(TICK_S)
 
     async def wait_for_close(self, state: RoundState) -> None:

@@ -30,7 +30,7 @@ class SlotTable:
         self._ledger = ledger
         self._roster_size = roster_size
         self._notify_idle = notify_idle
-        self._is_sealed = False
+        self._has_all_slots = False
         self.round_number = round_number
         self.listeners: list[Callable[[Slot], None]] = []  # Called in order for each write that is seen.
         self.verdict_listeners: list[Callable[[Slot], None]] = []  # Called once for each verified verdict.
@@ -106,16 +106,21 @@ class SlotTable:
         elif current := await self._ledger.get_slot(self.round_number, slot.participant):
             self.adopt_slots([current])
 
-    async def read_sealed_submissions(self) -> tuple[Submission, ...]:
-        """Return the round's final submissions. The caller must know that the round has closed."""
-        if not self._is_sealed and not self.is_complete:
+    async def read_closed_slots(self) -> None:
+        """Learn of every saved delta. The caller must know that the round has closed, so that none can follow."""
+        if not self._has_all_slots and not self.is_complete:
             await self._read_undecided_slots(await self._ledger.list_participants(self.round_number))
             # Read the state last: the slots are complete only if the round had not ended.
             if (await self._ledger.get_state()).ended_round_number >= self.round_number:
                 raise UnavailableError(f"round {self.round_number} has already ended")
-            if self.pending:
-                raise UnavailableError(f"round {self.round_number} has {len(self.pending)} deltas with no verdict")
-        self._is_sealed = True
+        self._has_all_slots = True
+
+    async def read_sealed_submissions(self) -> tuple[Submission, ...]:
+        """Return the round's final submissions. The caller must know that the round has closed."""
+        await self.read_closed_slots()
+        await self._read_undecided_slots(sorted(self.pending))
+        if self.pending:
+            raise UnavailableError(f"round {self.round_number} has {len(self.pending)} deltas with no verdict")
         await self._wait_for_verification(self.slots)
         return list_submissions(self.slots.values())
 

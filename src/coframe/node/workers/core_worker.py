@@ -84,7 +84,7 @@ class CoreWorker:
         history = HistoryChecker(runtime.keys, ledger, view, records)
         record_builder = RecordBuilder(runtime, ledger, view, records, history)
         self._opener = Opener(runtime, ledger, view, records, record_builder, control, self.peers, wakeups.notify)
-        checkers, seals = self._follower.checkers, SealReader(view, self._follower, records, wakeups)
+        checkers, seals = self._follower.checkers, SealReader(view, self._follower, wakeups)
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
         self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
         publisher = Publisher(ledger, records, runtime.keys, control, self.peers, checkers)
