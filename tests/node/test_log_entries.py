@@ -4,11 +4,14 @@ import asyncio
 import random
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.attempt import MAX_REPLY_BYTES
 from coframe.node.api.log_routes import select_entries
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.event_records import EVENT_PREFIX, PAGE_INDEX_COUNT, build_event_record, read_event_page
 from coframe.node.recovery.finality import needs_snapshot
@@ -24,11 +27,13 @@ from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
 from coframe.node.state.membership import Membership
 from coframe.node.state.reader_records import list_reader_changes
 from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.events import Event, EventKind
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Standing
-from coframe.protocol.pool_log import LogHead, LogSegment, WitnessReport, check_segment
+from coframe.protocol.pool_log import MAX_SEGMENT_SIZE, LogHead, LogSegment, WitnessReport, check_segment
 from coframe.protocol.rounds import RoundResult
+from coframe.protocol.signatures import SigningKey
 from coframe.protocol.witnesses import WitnessSet
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.pool_keys import NODE_KEYS
@@ -87,8 +92,9 @@ async def run_round(ledger, carryover=None, quorum=1):
 async def resume_pool(store):
     """Make the steps of a recovery whose promises have arrived."""
     ledger = Ledger(store, NODE_KEYS)
-    runtime = SimpleNamespace(metadata=store, keys=NODE_KEYS, blobs=None)
-    recovery = Recovery(runtime, ledger, None, ReplyTable(store))
+    runtime = SimpleNamespace(metadata=store, keys=NODE_KEYS, blobs=AsyncMock())  # It has every blob.
+    records = AsyncMock(read_message=AsyncMock(return_value=Mock(best_revision=0)))
+    recovery = Recovery(runtime, ledger, records, ReplyTable(store))
     await recovery.install_log(await ledger.log.refresh())
     state = await ledger.log.swap_state(ledger.log.state, ledger.log.state.apply_event(RepliesCounted(0, True, True)))
     await recovery.start_epoch(state, state.mode)
@@ -124,6 +130,19 @@ async def test_entries_show_neither_a_member_nor_the_kind_of_its_change(ledger):
     entries = (await read_segment(ledger)).entries[1:]
     assert len(entries) == 8 and len({len(entry.ciphertext) for entry in entries}) == 1
     assert not any(SITE.name.encode() in entry.ciphertext + encode_message(entry) for entry in entries)
+
+
+async def test_only_the_pool_decrypts_an_intact_entry(ledger):
+    (entry,) = (await read_segment(ledger)).entries
+    ciphertext, other_key = entry.ciphertext, NodeKeys(SigningKey.generate()).data_key
+    changed = [ciphertext[:-1], ciphertext[:-1] + bytes([ciphertext[-1] ^ 1]), b"\xff" + ciphertext]
+    for data_key, data in [(other_key, ciphertext), *((NODE_KEYS.data_key, item) for item in changed)]:
+        with pytest.raises(IntegrityError):
+            decrypt_content(data_key, data)
+
+
+def test_recovering_pool_accepts_any_log_that_a_witness_can_download():
+    assert MAX_SEGMENT_SIZE >= MAX_REPLY_BYTES
 
 
 @pytest.mark.parametrize(("site_count", "offender_count"), [(6, 6), (400, 200)])

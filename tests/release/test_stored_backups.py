@@ -3,13 +3,21 @@
 import asyncio
 import re
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
+from coframe.cli.pool import upgrade
+from coframe.cli.pool.upgrade_check import OutdatedPrograms
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
+from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH
 from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.stored_pool import run_old_node, run_old_site
@@ -93,6 +101,8 @@ async def test_upgrade_that_interrupts_a_recovery_prints_the_root_that_the_site_
 
     await lose_old_round(pool)
     monkeypatch.setattr(Witness, "_exchange_report", pause_after_headers)
+    # The command's inspection is refused during a recovery, so this one stands for one that precedes it.
+    monkeypatch.setattr(upgrade, "find_outdated_programs", AsyncMock(return_value=OutdatedPrograms()))
     await pool.upgrade_site()
     async with pool.run_node():
         await is_recovering.wait()
@@ -122,6 +132,29 @@ async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_releas
                 await pool.upgrade_site()
             head = await pool.publish_round(3)
             assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_upgrade_stops_at_a_site_that_holds_another_revision_with_the_number_of_the_head(pool):
+    async def supply_sibling(client, needs):
+        if needs.first_revision is not None and needs.first_revision <= sibling.message.number:
+            await client.request("POST", RECOVERY_REVISIONS_PATH, object, [sibling])
+
+    await pool.finish_old_round()
+    shared_key = NodeDirectory(pool.directory / "pool/node-0").load_secrets().get_shared_key()
+    async with pool.run_node(), PoolClient(load_credentials(pool.site_directory)) as client:
+        head = (await pool.administrator.get_head()).message
+        sibling = shared_key.sign_message(replace(head, round_number=head.round_number + 1))
+        async with Witness(client, supply_data=supply_sibling) as witness:
+            await witness.synchronize_log()
+            with pytest.raises(CoframeError, match="a site holds another revision 2"):
+                await pool.run_command("reconcile")
+            await pool.run_command("reconcile", "--abandon-sites")
+            await witness.synchronize_log()
+        assert "discontinuity" in await pool.run_command("status")
+        await pool.upgrade_site()
+        await pool.upgrade_format()
+        assert (await pool.publish_round(3)).parent_hash == pool.revision_hashes[2]
 
 
 async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_archive(pool):

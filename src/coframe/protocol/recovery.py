@@ -13,6 +13,7 @@ class RecoveryStatus(Struct, frozen=True):
     missing_site_count: int = 0  # At least this many of ``pending_sites`` must connect.
     pending_sites: tuple[str, ...] = ()
     needs_administrator: bool = False
+    has_fork: bool = False  # A site holds another revision ``head_revision``, which a release before 0.5.0 signed.
     # The remaining fields describe the recovery in progress, or else the newest one.
     backup_revision: int = 0  # The head of the disks or the backup from which the nodes started.
     backup_round: int = 0  # The last round that had ended there.

@@ -1,5 +1,6 @@
 """Snapshots and backups of the simulated nodes, and the starts from them."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from types import SimpleNamespace
 
@@ -55,12 +56,14 @@ def change_disks(pool: SimulatedPool, loss: DiskLoss, node_indices: tuple[int, .
         for host in world.nodes:
             host.disk = dict(blobs)
     elif loss is not DiskLoss.RESTART:
-        _repair_blobs(pool, (BlobKind.RECORD, BlobKind.REVISION))  # Every node gets a full copy of these.
+        ended_round = decode_message(pool.etcd.records[ledger.STATE_KEY], ledger.RoundState).ended_round_number
+        # A pool that lacks even its first report needs a restore.
+        _repair_blobs(pool, lambda blob: blob.kind is BlobKind.RECORD and blob.round_number == 1 < ended_round)
         for index in node_indices:
             world.nodes[index].disk = dict(snapshot.disks[index]) if loss is DiskLoss.ROLLBACK else {}
         if is_majority and (len(node_indices) == len(world.nodes) or world.random.random() < 0.5):
             pool.etcd.records = dict(snapshot.records)
-    _repair_blobs(pool, tuple(BlobKind))
+    _repair_blobs(pool, lambda _: True)
 
 
 def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> dict[str, bytes]:
@@ -93,9 +96,9 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
     return {key: value.encode() for key, value in initial.records.items()}
 
 
-def _repair_blobs(pool: SimulatedPool, kinds: tuple[BlobKind, ...]) -> None:
+def _repair_blobs(pool: SimulatedPool, is_selected: Callable[[BlobRef], bool]) -> None:
     """Repair is not simulated. It completes before the next outage."""
-    blobs = {blob: data for host in pool.world.nodes for blob, data in host.disk.items() if blob.kind in kinds}
+    blobs = {blob: data for host in pool.world.nodes for blob, data in host.disk.items() if is_selected(blob)}
     for host in pool.world.nodes:
         host.disk |= blobs
 

@@ -46,9 +46,7 @@ class RecoverySchedule:
     async def run(self) -> None:
         compacted_size = 0 if self._scenario.has_frequent_snapshots else finality.MIN_COMPACTED_SIZE
         with replace_attributes([(finality, "MIN_COMPACTED_SIZE", compacted_size)]):
-            self._pool.etcd.before_commit = self._checker.check_commit
-            await self._pool.found_pool([site.name for site in self._sites], None)
-            self._world.observers.append(self._start_reader)
+            await self._found_pool()
             for site in self._sites:
                 site.start()
             injector = FaultInjector(self._pool, self._scenario.faults)
@@ -56,6 +54,11 @@ class RecoverySchedule:
                 await self._run_outage(outage, self._scenario.outages[index + 1 :])
             await injector.end_faults()
             await self._run_final_round()
+
+    async def _found_pool(self) -> None:
+        self._pool.etcd.before_commit = self._checker.check_commit
+        await self._pool.found_pool([site.name for site in self._sites], None)
+        self._world.observers.append(self._start_reader)
 
     def _start_reader(self, event: Event) -> None:
         if event.name in ("mode_adopting_log", "mode_resuming", "mode_serving"):
@@ -167,7 +170,7 @@ class RecoverySchedule:
     # The administrator's commands. Like the real ones, each is a witness while it runs, and stores the log at its end.
 
     def _start_command(self, operation: Callable[[PoolClient], Awaitable[object]]) -> asyncio.Task:
-        async def run_command() -> None:
+        async def run_command() -> object:
             client = create_client(self._pool, "admin")
             async with Witness(client, self._administrator_log) as witness:
                 await witness.fetch_current_log()
@@ -179,6 +182,7 @@ class RecoverySchedule:
                 is_revoked = operation == self._revoke and durability is Durability.FINAL
                 if is_revoked and discontinuity_count == len(self._checker.discontinuities):
                     self._checker.revoked_names.add(result)
+                return result
 
         process = Process("admin", SITE_HOST)
         self._commands.append((process, task := process.start_task(run_command())))

@@ -480,6 +480,8 @@ async def test_single_node_serves_its_status_without_the_roster_of_the_open_roun
         await pool.allow_rounds(1)
         await pool.sites["a"].wait_for_round()
         roster = (await pool.administrator.get_round()).record.message.roster
+        await pool.wait_for_finality()
+        pool.disconnect_witnesses()
         cluster.kill_node(0)
         for path in cluster.get_data_directory(0).glob(f"blobs/**/*{roster.digest}*"):
             os.truncate(path, 0)
@@ -488,6 +490,9 @@ async def test_single_node_serves_its_status_without_the_roster_of_the_open_roun
         status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
         assert any("roster of round 1 is lost" in notice for notice in status.notices)
         assert "Nothing is lost" not in status.durability.description
+        pool.connect_witnesses("ab")
+        assert (await pool.wait_for_recovery()).lost_round_count == 1
+        assert [entry.revision for entry in await pool.run_round(2)] == [1, 1]
 
 
 async def test_single_node_exits_with_the_remedy_after_damage_to_its_open_database(pool_path):

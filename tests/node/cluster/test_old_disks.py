@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,8 @@ from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogUpdate
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.bundle import export_bundle
+from coframe.replay.verification import replay_pool
 from coframe.site.evidence import load_evidence
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import TIMEOUT_S, wait_until
@@ -55,11 +58,6 @@ async def allow_rounds_in_metadata(cluster: LocalCluster, last_round: int) -> No
         await store.transact({}, {SETTINGS_KEY: encode_message(replace(settings, last_round=last_round))})
 
 
-async def get_head_once(pool: TrainingPool) -> None:
-    async with PoolClient(pool.credentials, ClientOptions(retry_timeout_s=0)) as client:
-        await client.get_head()
-
-
 async def list_headers(pool: TrainingPool) -> list:
     return [signed.message for signed in await pool.administrator.list_revisions()]
 
@@ -71,7 +69,7 @@ async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answer
         await pool.run_round(1)
         snapshot_path = await take_snapshot(pool, cluster)
         await pool.run_round(2)
-        published, site = await list_headers(pool), pool.sites["a"]
+        published, site, bundle = await list_headers(pool), pool.sites["a"], pool_path.with_name("bundle")
         report = site.witness.log.build_report()
         epoch = replace(report.promise.message.epoch, number=99)
         forged = replace(report, promise=replace(report.promise, message=replace(report.promise.message, epoch=epoch)))
@@ -83,8 +81,14 @@ async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answer
         await pool.wait_for_recovery("a")
         await allow_rounds_in_metadata(cluster, 2)
         assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
-        with expect_refusal(Reason.UNAVAILABLE):  # A client without state would go back to revision 1.
-            await get_head_once(pool)
+        async with PoolClient(pool.credentials, ClientOptions(retry_timeout_s=0)) as client:
+            for read in (
+                client.get_head,
+                partial(replay_pool, client, 1),
+                partial(export_bundle, client, bundle),
+            ):
+                with expect_refusal(Reason.UNAVAILABLE):  # A client without state would go back to revision 1.
+                    await read()
         await recover_pool(pool, "a")
         assert (await pool.run_round(3))[0].revision == 3
         assert (await list_headers(pool))[:3] == published

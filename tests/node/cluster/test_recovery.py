@@ -93,6 +93,24 @@ async def test_two_of_five_nodes_rejoin_while_the_other_is_down_or_rejoining(poo
         assert await read_everywhere(cluster, "record") == {b"value"}
 
 
+async def test_two_of_five_nodes_lose_their_disks_at_once_and_rejoin_in_turn(pool_path):
+    """The leader removes the member of either node."""
+    async with MetadataCluster(pool_path, 5) as cluster:
+        await cluster.create_record(A, "record", b"value")
+        cluster.wipe_disk(B)
+        cluster.wipe_disk(D)
+        async with cluster.open_gateway(A) as gateway:
+
+            async def has_four_members() -> bool:
+                return len(await list_members(gateway)) == 4
+
+            await wait_until(has_four_members)
+        cluster.start_node(B)
+        await cluster.wait_until_ready([B])
+        cluster.start_node(D)
+        assert await read_everywhere(cluster, "record") == {b"value"}
+
+
 async def test_all_nodes_restart_with_one_empty_disk_and_one_replaced_member(pool_path):
     async with MetadataCluster(pool_path, 5) as cluster:
         await cluster.create_record(B, "early", b"value")

@@ -47,7 +47,7 @@ def reconcile_pool(
         while (status := await fetch_recovery_status(client)).state != "serving":
             await update_node_certificates(client, root_key_path)  # Restored nodes cannot read the log before that.
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
-            if status.missing_site_count and time.monotonic() >= deadline:
+            if status.has_fork or (status.missing_site_count and time.monotonic() >= deadline):
                 break
             if time.monotonic() >= notice_at:
                 click.echo(describe_recovery(status), err=True)

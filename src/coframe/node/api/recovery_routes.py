@@ -9,7 +9,7 @@ from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.log_routes import may_lack_log, require_witness
-from coframe.node.recovery.chain_plan import extend_unlogged_head
+from coframe.node.recovery.chain_plan import extend_unlogged_head, is_unlogged_sibling
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import (
     AWAITED_SITES_KEY,
@@ -105,20 +105,22 @@ async def upload_headers(call: Call, member: Member) -> None:
             if len(headers) > MAX_PAGE_SIZE:
                 message = f"the request has {len(headers)} headers; the limit is {MAX_PAGE_SIZE}"
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
+            state = context.ledger.log.state
+            head = await context.ledger.get_revision(state.final_revision) if state.is_serving else None
             known_keys, records = set(await context.runtime.metadata.list_keys(HEADER_PREFIX)), {}
             for signed in headers:
                 key = HEADER_PREFIX + hash_message(signed.message)
-                if signed.message.number >= first_revision and key not in known_keys:
+                if signed.message.number >= first_revision and signed.message != head and key not in known_keys:
                     # A key that was revoked since may have signed it. The hash chain decides whether it is used.
                     records[key] = encode_message(context.runtime.keys.trust_root.verify_stored_message(signed))
-            head = (
-                await context.ledger.get_revision(first_revision - 1) if context.ledger.log.state.is_serving else None
+            is_outdated = head is not None and (
+                extend_unlogged_head(head, (item.message for item in headers)) != head
+                or any(is_unlogged_sibling(item.message, head) for item in headers)
             )
-            is_behind = head is not None and extend_unlogged_head(head, (item.message for item in headers)) != head
-            if is_behind:  # The caller may be the only holder of the weights.
+            if is_outdated:  # The caller may be the only holder of the weights.
                 records[AWAITED_SITES_KEY] = encode_message([member.name])
             if records:
-                await store_inputs(context.ledger.log, records, head.number if head and is_behind else None)
+                await store_inputs(context.ledger.log, records, head.number if head and is_outdated else None)
 
     await wait_with_interim_replies(call.request, receive_headers())
 

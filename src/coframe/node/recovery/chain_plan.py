@@ -2,9 +2,11 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
+from msgspec import UnsetType
 from msgspec.structs import replace
 
 from coframe.node.recovery.inputs import list_supplied_weights, read_supplied_headers
@@ -15,7 +17,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, decode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import RecoveryNeeds
-from coframe.protocol.rounds import Revision, RoundReport, RoundResult
+from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.clock import get_unix_time_ms
@@ -72,6 +74,11 @@ def extend_unlogged_head(head: Revision, headers: Iterable[Revision]) -> Revisio
     if head.version >= FIRST_LOGGED_VERSION:
         return head
     return extend_head(head, (header for header in headers if header.version < FIRST_LOGGED_VERSION))
+
+
+def is_unlogged_sibling(header: Revision, head: Revision) -> bool:
+    """Return whether a release without a log has signed both as the same revision."""
+    return header.number == head.number and header != head and max(header.version, head.version) < FIRST_LOGGED_VERSION
 
 
 def find_head_after(chain: Sequence[Revision], round_number: int) -> Revision:
@@ -168,7 +175,7 @@ class ChainPlanner:
             first_revision = target.head.number + 1
         revert_to = (await self._ledger.get_settings()).revert_to
         changes, missing_weights, lacks_headers = None, list[BlobRef](), False
-        if not await self._is_stored(stored, target):
+        if not await self._is_stored(stored, target) or await self._lacks_newest_blobs(stored, revert_to):
             revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
             added, kept_count = link_chain(revisions, target.head, [*headers, *(item.head for item in logged_states)])
             parent_hashes = [hash_message(item) for item in islice(revisions, max(kept_count - 1, 0), kept_count)]
@@ -180,6 +187,7 @@ class ChainPlanner:
                 stored, target, logged_states, chain, kept_count, len(revisions), revert_to
             )
             target, revert_to = changes.state, changes.revert_to
+        has_fork = any(is_unlogged_sibling(header, target.head) for header in headers)
         has_needs = first_revision is not None or bool(missing_weights)
         plan = RecoveryPlan(
             stored_revision=stored.head.number,
@@ -191,6 +199,7 @@ class ChainPlanner:
             lost_round_count=len(changes.lost_rounds) if changes else 0,
             needs=RecoveryNeeds(first_revision, tuple(missing_weights)) if has_needs else None,
             lacks_headers=lacks_headers,
+            has_fork=has_fork,
         )
         return plan, changes
 
@@ -204,6 +213,46 @@ class ChainPlanner:
             and not await self._ledger.list_revisions(stored.head.number + 1, 1)
             and not await self._ledger.list_results(stored.ended_round_number + 1, 1)
         )
+
+    async def _lacks_newest_blobs(self, stored: RoundState, revert_to: int | None) -> bool:
+        """The metadata can come from a later disk than the blobs. Check those without which no round can follow."""
+        if stored.phase == "ended":
+            base = stored.head if revert_to is None else await self._ledger.get_revision(revert_to)
+            has_blobs = await has_blob(self._blobs, base.weights)
+        else:
+            has_blobs = await self._has_round_blobs(stored.require_record())
+        if has_blobs and (stored.result is None or await self._can_follow(stored.result)):
+            return False
+        # Disks that lack even the first report may only be unmounted, and a recovery would discard every round.
+        return stored.ended_round_number <= 1 or await has_blob(self._blobs, (await self._ledger.get_result(1)).report)
+
+    async def _has_blobs(self, *blobs: BlobRef | UnsetType | None) -> bool:
+        return all([await has_blob(self._blobs, blob) for blob in dict.fromkeys(blobs) if blob])
+
+    async def _has_round_blobs(self, record: RoundRecord) -> bool:
+        blobs = record.roster, record.config, record.base_weights, record.best_weights, record.previous_update
+        return await self._has_blobs(*blobs) and await self._has_blobs(
+            *(await self._records.get_config(record.config)).list_blobs()
+        )
+
+    async def _can_follow(self, result: RoundResult) -> bool:
+        """Return whether the nodes have what the next opening takes from the round of ``result``."""
+        if not await has_blob(self._blobs, result.report):
+            return False
+        report = await self._records.read_message(result.report, RoundReport)
+        best = await self._ledger.get_revision(report.best_revision)
+        update = report.revision.update if report.revision else None
+        return await self._has_blobs(report.record.roster, best.weights, update)
+
+    async def _select_usable_results(self, results: list[RoundResult], ended_round_number: int) -> list[RoundResult]:
+        """Return the longest prefix of ``results`` that the next round, or else a placeholder report, can follow."""
+        for count in range(len(results), 0, -1):
+            result, is_newest = results[count - 1], count == ended_round_number
+            if await (self._can_follow(result) if is_newest else has_blob(self._blobs, result.report)):
+                return results[:count]
+        if len(results) > 1:
+            raise RefusalError(Reason.NOT_FOUND, "no node has any report; mount the blob volumes, or restore a backup")
+        return []
 
     async def _plan_changes(
         self,
@@ -219,7 +268,8 @@ class ChainPlanner:
         results = [decode_message(item, RoundResult) for item in await self._list_values(RESULT_PREFIX)]
         logged_results = {item.result.round_number: item.result for item in logged_states if item.result}
         candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
-        kept_results = candidates[: count_kept_results(candidates, chain, logged_results)]
+        candidates = candidates[: count_kept_results(candidates, chain, logged_results)]
+        kept_results = await self._select_usable_results(candidates, target.ended_round_number)
         last_result = kept_results[-1] if kept_results else None
         if target.phase != "ended" and last_result == target.result and await self._can_continue(stored, target):
             is_same_round = stored.record == target.record
@@ -237,7 +287,7 @@ class ChainPlanner:
             carryover = RoundCarryover.from_report(report) if report else RoundCarryover()
             if target.head.round_number > carryover.round_number:  # Nothing has compared the later revisions.
                 carryover = replace(carryover, best_revision=target.head.number)
-        stored_count = min(kept_revision_count, stored.head.number + 1)
+        stored_count = min(kept_revision_count, (last_result.head_revision if last_result else 0) + 1)
         finder = _WeightFinder(self._blobs, chain, stored_count, set(await list_supplied_weights(self._metadata)))
         base = await finder.find_ancestor(target.head.number)
         if revert_to is not None:
@@ -267,14 +317,8 @@ class ChainPlanner:
         """Return whether the nodes can run the round of ``target``, whose predecessor they have."""
         record = target.require_record()
         if stored.record == record:
-            return stored.phase != "ended"  # Otherwise they have deleted its slots, and revealed its secret.
-        if target.phase != "open":
-            return False
-        try:
-            for blob in (record.roster, *(await self._records.get_config(record.config)).list_blobs()):
-                await self._blobs.get(blob)
-            for blob in {record.base_weights, record.best_weights}:
-                await self._blobs.get(blob)
-        except RefusalError:
-            return False
-        return True
+            # At its end they delete its slots, and reveal its secret.
+            return stored.phase != "ended" and await self._has_round_blobs(record)
+        with suppress(RefusalError):  # The nodes are not expected to have the blobs, so none must block this.
+            return target.phase == "open" and await self._has_round_blobs(record)
+        return False

@@ -77,12 +77,12 @@ class LogState(Message, frozen=True):
     def get_needs(self) -> RecoveryNeeds | None:
         """No witness vouches for the disks of an earlier release.
 
-        So until the next revision, each site is asked for a later head.
+        So until the next revision, each site is asked for its revisions from the head's number on.
         """
         if isinstance(self.mode, AwaitingWitnesses):
             return self.mode.plan.needs
         is_unconfirmed = self.is_serving and self.pending is None and self.unlogged_revision == self.final_revision
-        return RecoveryNeeds(self.final_revision + 1, ()) if is_unconfirmed else None
+        return RecoveryNeeds(self.final_revision, ()) if is_unconfirmed else None
 
     def apply_event(self, event: ModeEvent) -> "LogState":
         return replace(self, mode=advance_mode(self.mode, event))

@@ -27,6 +27,7 @@ class RecoveryPlan(Message, frozen=True):
     lost_round_count: Count = 0
     needs: RecoveryNeeds | None = None
     lacks_headers: bool = False  # The adopted head is not linked to the stored chain, so this plan abandons it.
+    has_fork: bool = False  # A site holds another revision with the head's number, from a release without a log.
 
 
 class Serving(Message, frozen=True, tag="serving"):
@@ -118,7 +119,7 @@ def advance_mode(mode: PoolMode, event: ModeEvent) -> PoolMode:
             has_newest_era = epoch.era == (log_era or 0)
             # Missing weights cost a revert, but missing headers would cost final revisions.
             has_data = plan.needs is None or (has_supplies and not plan.lacks_headers)
-            return Resuming(epoch, plan) if has_newest_era and has_data else mode
+            return Resuming(epoch, plan) if has_newest_era and has_data and not plan.has_fork else mode
         case Serving() | AwaitingWitnesses(), DiscontinuitySigned(signed, plan):
             return Resuming(mode.epoch, plan, signed) if signed.message.epoch.era > mode.epoch.era else mode
         case Resuming(epoch, _, signed), EpochStarted(plan):

@@ -186,10 +186,14 @@ class Recovery:
 
     async def _recover_settings(self, stored: Mapping[str, bytes], adopted: Mapping[str, bytes]) -> PoolSettings:
         """Return the adopted settings, with assets and withheld episodes that the nodes have. No site holds those."""
-        for key, value in adopted.items():
-            if key.startswith(ledger.CONFIG_PREFIX) and key not in stored:
-                await self._records.store_message(decode_message(value, PoolConfig))
         previous, settings = (decode_message(item[ledger.SETTINGS_KEY], PoolSettings) for item in (stored, adopted))
+        record, known_keys = decode_message(stored[ledger.STATE_KEY], RoundState).record, set(stored)
+        for blob in {previous.config, settings.config, record.config if record else settings.config}:
+            if (key := ledger.CONFIG_PREFIX + blob.digest) in stored and not await has_blob(self._runtime.blobs, blob):
+                known_keys.remove(key)  # The metadata comes from a later disk than the blobs.
+        for key, value in {**stored, **adopted}.items():
+            if key.startswith(ledger.CONFIG_PREFIX) and key not in known_keys:
+                await self._records.store_message(decode_message(value, PoolConfig))
         if settings.config == previous.config:
             return settings
         blobs, fallback = self._runtime.blobs, await self._records.get_config(previous.config)
@@ -253,6 +257,7 @@ class Recovery:
         is_final |= any(item.message.revision_hash == hash_message(head) for item in updated.tail.discontinuities)
         has_sites = any(change.witnesses.names for change in await self._log.read_witnesses(state))
         is_unlogged = state.unlogged_revision is not None and head.version < FIRST_LOGGED_VERSION
+        is_unlogged &= not updated.tail.discontinuities  # The root key has abandoned what other sites hold.
         is_rewrite = changes is not None and (
             changes.kept_round_count < stored.ended_round_number or round_state.position <= stored.position
         )

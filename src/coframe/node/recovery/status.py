@@ -32,6 +32,7 @@ async def read_recovery_status(
             weights_revision=plan.weights_revision,
             round_number=plan.round_number,
             lost_round_count=plan.lost_round_count,
+            has_fork=plan.has_fork and not state.is_serving,
         )
     missing = None
     if isinstance(mode, AwaitingWitnesses):
@@ -84,6 +85,12 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
     """Return for whom the pool waits and what to do, or None if it is serving."""
     if status.state == "serving":
         return None
+    if status.has_fork:
+        return (
+            f"The pool is read-only, since a site holds another revision {status.head_revision} than its nodes. Start "
+            "them from the disks or the backup that has the site's revision, or keep theirs with `coframe pool "
+            "reconcile --abandon-sites`."
+        )
     if not status.missing_site_count:
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."

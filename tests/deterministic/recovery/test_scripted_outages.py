@@ -1,0 +1,215 @@
+"""Orders of events that the seeds draw rarely or never. The expected failures are inherent: see the journal."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.cli.pool.settings import swap_settings
+from coframe.client.transport import PoolClient
+from coframe.node.recovery.replies import ReplyRecorder
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
+from coframe.protocol.errors import RefusalError
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment
+from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
+from tests.deterministic.loop import Process
+from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
+from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
+from tests.deterministic.recovery.schedule import RecoverySchedule
+from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior
+from tests.deterministic.schedule import run_scenario
+from tests.deterministic.sites import LONG_POLL_MS, create_client
+from tests.deterministic.world import SITE_HOST, World
+
+
+class ForkError(Exception):
+    pass
+
+
+class SecondDrawError(Exception):
+    pass
+
+
+class Script(RecoverySchedule):
+    """Two sites with a quorum of 1, so one site makes an entry final and a recovery needs both."""
+
+    async def run_steps(self, steps: Callable[["Script"], Awaitable[None]]) -> None:
+        await self._found_pool()
+        await steps(self)
+
+    async def wait_until(self, predicate: Callable[[], object]) -> None:
+        await self._require_progress(predicate, "a step of the script did not end")
+
+    async def publish_revisions(self, site_indices: tuple[int, ...] = (0, 1), count: int = 1) -> None:
+        for index in site_indices:
+            self._sites[index].start()
+        number = self._checker.final_revision_number + count
+        await self.wait_until(lambda: all(len(self._sites[index].revisions) > number for index in site_indices))
+
+    def restart_nodes(self, loss: DiskLoss = DiskLoss.RESTART, snapshot=None, lost_blob: BlobRef | None = None) -> None:
+        stop_nodes(self._pool)
+        change_disks(self._pool, loss, tuple(range(len(self._world.nodes))), snapshot)
+        for host in self._world.nodes:
+            host.disk.pop(lost_blob, None)
+        start_nodes(self._pool)
+
+    async def restart_and_require_the_new_epoch(self) -> None:
+        await self.publish_revisions()
+        epoch = self._checker.state.mode.epoch
+        self.restart_nodes()
+        await self.wait_until(lambda: self._checker.state.is_serving)
+        await asyncio.sleep(0.5)
+        assert all(site.log_file.log.head.message.epoch > epoch for site in self._sites)
+
+    async def restore_between_the_upload_and_the_change(self) -> None:
+        async def upload_config(client, settings):
+            config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
+            blobs.append(await client.put_config(replace(config, rounds=replace(config.rounds, deadline_ms=2999))))
+            if len(blobs) == 1:
+                self.restart_nodes(DiskLoss.RESTORE, snapshot)
+            return replace(settings, config=blobs[-1])
+
+        await self.publish_revisions()
+        snapshot, blobs = take_snapshot(self._pool), []
+        await self._start_command(partial(swap_settings, change=upload_config))
+        assert (await self._start_command(PoolClient.get_settings)).config == blobs[0]
+
+    async def lose_blob(self, name: str, is_round_open: bool) -> None:
+        await self._start_command(self._change_deadline)
+        await self.publish_revisions(count=3)
+        if not is_round_open:
+            await self._start_command(partial(self._set_last_round, last_round=0))
+            await self.wait_until(lambda: self._checker.round_state.phase == "ended")
+            await asyncio.sleep(1)
+        await self.wait_until(lambda: (self._checker.round_state.phase == "open") == is_round_open)
+        state = self._checker.round_state
+        blobs = {
+            "report": state.result.report,
+            "roster": state.record.roster,
+            "config": state.record.config,
+            "weights": state.head.weights,
+            "update": state.head.update,
+        }
+        self.restart_nodes(lost_blob=blobs[name])
+        await self._start_command(partial(self._set_last_round, last_round=None))
+        await self._run_final_round()
+
+    async def _change_deadline(self, client: PoolClient) -> None:
+        settings = await client.get_settings()
+        config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
+        config = replace(config, rounds=replace(config.rounds, deadline_ms=2999))
+        await client.put_settings(replace(settings, config=await client.put_config(config)))
+
+    async def _set_last_round(self, client: PoolClient, last_round: int | None) -> None:
+        await client.put_settings(replace(await client.get_settings(), last_round=last_round))
+
+    async def start_without_blob_volumes(self) -> None:
+        await self.publish_revisions(count=3)
+        disks, head_number = [host.disk for host in self._world.nodes], self._checker.round_state.head.number
+        stop_nodes(self._pool)
+        for host in self._world.nodes:
+            host.disk = {blob: data for blob, data in host.disk.items() if blob.round_number == 0}
+        start_nodes(self._pool)
+        await asyncio.sleep(10)
+        for host, disk in zip(self._world.nodes, disks, strict=True):
+            host.disk = disk
+        self.restart_nodes()
+        await self._run_final_round()
+        results = await self._start_command(PoolClient.list_results)
+        assert all(signed.message.skip is None for signed in results[:head_number])
+
+    async def roll_back_before_the_first_appointment(self) -> None:
+        await self._start_command(PoolClient.get_member)
+        snapshot = take_snapshot(self._pool)
+        await self.publish_revisions((0,))
+        self._sites[0].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self._start_command(self._wait_for_service)
+        await self.publish_revisions((1,))
+
+    async def roll_back_before_a_discontinuity(self) -> None:
+        await self.publish_revisions()
+        snapshot = take_snapshot(self._pool)
+        for site in self._sites:
+            site.stop()
+        self.restart_nodes()
+        await self._start_command(self._force_discontinuity)
+        await self._start_command(self._enroll)
+        await self.publish_revisions((2,))
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self.publish_revisions()
+
+    async def commit_twice_across_a_rollback(self) -> None:
+        await Process("site0", SITE_HOST).start_task(self._commit_twice())
+
+    async def _commit_twice(self) -> None:
+        async def draw_challenge(payload_byte: int) -> str:
+            payload = bytes([ALIGNED_TAG] + [payload_byte] * WEIGHT_COUNT)
+            fields = record.round_number, hash_message(record), record.parent_revision, "site0"
+            commitment = Commitment(*fields, hash_bytes(payload), len(payload), ZERO_DIGEST)
+            status = await client.submit_payload(client.credentials.key.sign_message(commitment), payload)
+            return status.challenge.seed
+
+        client = create_client(self._pool, "site0")
+        record = (await client.get_round(0, LONG_POLL_MS)).record.message
+        snapshot, seed = take_snapshot(self._pool), await draw_challenge(1)
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self._start_command(self._wait_for_service)
+        with suppress(RefusalError):
+            if await draw_challenge(2) != seed:
+                raise SecondDrawError
+
+
+def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 1) -> None:
+    policy = RoundPolicy(1, interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000)
+    scenario = RecoveryScenario(RECOVERY_PROFILE, node_count, 1, FORMAT_VERSION, policy, (Behavior.HONEST,) * 2, ())
+    run = run_scenario(World(0, node_count), scenario, lambda *items: Script(*items).run_steps(steps))
+    if run.violation is not None:
+        raise ForkError(run.violation) if run.violation.kind == "fork" else run.violation
+
+
+def test_stalled_write_of_a_promise_does_not_hide_the_resumed_pool(monkeypatch):
+    record_reply = ReplyRecorder.record_reply
+
+    async def commit_without_reply(recorder, name, reply, final_index):
+        await record_reply(recorder, name, reply, final_index)
+        if name == "site1" and reply.promising_key is not None:
+            await asyncio.sleep(5)
+
+    monkeypatch.setattr(ReplyRecorder, "record_reply", commit_without_reply)
+    run_script(Script.restart_and_require_the_new_epoch)
+
+
+def test_change_of_the_settings_uploads_a_configuration_again_that_a_restore_has_lost():
+    run_script(Script.restore_between_the_upload_and_the_change)
+
+
+@pytest.mark.parametrize("is_round_open", [True, False])
+@pytest.mark.parametrize("name", ["report", "roster", "config", "weights", "update"])
+def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(name, is_round_open):
+    run_script(partial(Script.lose_blob, name=name, is_round_open=is_round_open), node_count=3)
+
+
+def test_start_without_the_blob_volumes_discards_no_round():
+    run_script(Script.start_without_blob_volumes)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="inherent: an absent first site looks like one that never ran")
+def test_disks_from_before_the_first_sites_ran_start_no_second_chain():
+    run_script(Script.roll_back_before_the_first_appointment)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="inherent: no participant knows of the discontinuity")
+def test_disks_from_before_a_discontinuity_start_no_second_chain():
+    run_script(Script.roll_back_before_a_discontinuity)
+
+
+@pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="inherent: a lost slot looks like an unused one")
+def test_rollback_gives_a_forger_no_second_challenge():
+    run_script(Script.commit_twice_across_a_rollback)
