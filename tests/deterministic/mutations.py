@@ -7,7 +7,6 @@ from functools import cache
 from typing import NamedTuple
 
 from coframe.node.api.transfer_monitor import TransferMonitor
-from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.checking_regions import CheckerSelection
@@ -94,9 +93,6 @@ REVERTED_FIXES = {
         "honest penalty",
         91_000_059_880,
         [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
-    ),
-    "head_before_acknowledgments": Mutation(
-        "loss", FIRST_RECOVERY_SEED + 17, [Edit(PoolLog, "require_known_head", {".is_head_known": ".is_serving"})]
     ),
 }
 PLANTED_DEFECTS = {

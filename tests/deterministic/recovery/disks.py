@@ -91,7 +91,7 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
         retention_round_count=0,
     )
     report = decode_message(pool.disks.contents[results[-1].report], RoundReport) if results else None
-    backup = SimpleNamespace(manifest=manifest, read_last_report=lambda: report)
+    backup = SimpleNamespace(manifest=manifest, read_last_report=lambda: report, read_events=dict)
     initial = build_initial_records(backup, LogSegment(sign_message(head), tuple(chain)), pool.administrator, 0)
     return {key: value.encode() for key, value in initial.records.items()}
 

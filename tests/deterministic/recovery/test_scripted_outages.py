@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.node.recovery.replies import ReplyRecorder
@@ -66,6 +67,20 @@ class Script(RecoverySchedule):
         await asyncio.sleep(0.5)
         assert all(site.log_file.log.head.message.epoch > epoch for site in self._sites)
 
+    async def read_before_the_acknowledgments(self) -> None:
+        """No entry follows the last revision, so no site's log says that it is final."""
+        await self.publish_revisions()
+        snapshot, last_round = take_snapshot(self._pool), self._checker.round_state.round_number + 2
+        await self._start_command(partial(self._set_last_round, last_round=last_round))
+        await self.wait_until(lambda: all(site.accepted_round_number == last_round for site in self._sites))
+        self.restart_nodes(DiskLoss.RESTORE, snapshot)
+        await self.wait_until(lambda: self._checker.state.is_serving)
+        assert self._checker.state.pending is not None
+        client = create_client(self._pool, "admin")
+        status = await self._reader.start_task(fetch_recovery_status(client))
+        assert status.state == "awaiting_acknowledgments"
+        assert len(await self._reader.start_task(client.list_revisions())) == last_round + 1
+
     async def restore_between_the_upload_and_the_change(self) -> None:
         async def upload_config(client, settings):
             config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
@@ -93,7 +108,6 @@ class Script(RecoverySchedule):
             "roster": state.record.roster,
             "config": state.record.config,
             "weights": state.head.weights,
-            "update": state.head.update,
         }
         self.restart_nodes(lost_blob=blobs[name])
         await self._start_command(partial(self._set_last_round, last_round=None))
@@ -186,12 +200,23 @@ def test_stalled_write_of_a_promise_does_not_hide_the_resumed_pool(monkeypatch):
     run_script(Script.restart_and_require_the_new_epoch)
 
 
+def test_chain_does_not_go_backward_while_the_recovered_head_is_acknowledged(monkeypatch):
+    record_reply = ReplyRecorder.record_reply
+
+    async def delay_acknowledgment(recorder, name, reply, final_index):
+        await asyncio.sleep(1 if reply.index > final_index else 0)
+        await record_reply(recorder, name, reply, final_index)
+
+    monkeypatch.setattr(ReplyRecorder, "record_reply", delay_acknowledgment)
+    run_script(Script.read_before_the_acknowledgments)
+
+
 def test_change_of_the_settings_uploads_a_configuration_again_that_a_restore_has_lost():
     run_script(Script.restore_between_the_upload_and_the_change)
 
 
 @pytest.mark.parametrize("is_round_open", [True, False])
-@pytest.mark.parametrize("name", ["report", "roster", "config", "weights", "update"])
+@pytest.mark.parametrize("name", ["report", "roster", "config", "weights"])
 def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(name, is_round_open):
     run_script(partial(Script.lose_blob, name=name, is_round_open=is_round_open), node_count=3)
 
