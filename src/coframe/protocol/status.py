@@ -9,6 +9,7 @@ from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
+from coframe.protocol.regions import RegionStatus
 from coframe.protocol.rounds import RefusedAttempt
 from coframe.protocol.site_errors import SiteErrorSummary
 from coframe.protocol.wrong_results import WrongResult
@@ -215,3 +216,4 @@ class PoolStatus(Struct, frozen=True):
     progress_notices: list[str] = []  # Those of ``notices`` that report no fault.
     recovery: RecoveryStatus = RecoveryStatus()
     wrong_results: list[WrongResult] = []  # The newest of each node, if it is recent.
+    regions: list[RegionStatus] = []

@@ -21,6 +21,8 @@ from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storag
 from coframe.cli.progress import show_stages
 from coframe.formats.budget import describe_shortening
 from coframe.node.etcd.process import find_etcd_executable
+from coframe.protocol.key_changes import get_default_region
+from coframe.protocol.regions import assess_regions, describe_regions
 from coframe.storage.blobs.archive import VERSION_DIRECTORY_NAME
 
 
@@ -82,12 +84,15 @@ def initialize_pool(
         click.echo(
             f"Mount the archive, and then create this directory once, as the nodes' user: mkdir {path}", err=True
         )
+    statuses = assess_regions(plan.regions or list(map(get_default_region, range(plan.get_node_count()))))
     if as_json:
         summary = {"pool": None, "root_fingerprint": identity.pool_id, "node_urls": identity.node_urls}
-        print_json(summary | {"credentials": admin_directory, "storage": estimate})
+        print_json(summary | {"credentials": admin_directory, "storage": estimate, "regions": statuses})
         return
     click.echo(f"Created a pool in {directory}, served at {', '.join(identity.node_urls)}.")
     click.echo(describe_estimate(estimate))
+    if plan.get_node_count() > 1:
+        click.echo(describe_regions(statuses))
     if is_local(addresses):
         click.echo(f"Start it:      coframe cluster up {shlex.quote(str(directory))}")
     else:

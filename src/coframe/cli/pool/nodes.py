@@ -31,7 +31,9 @@ from coframe.node.node_directory import get_node_directory
 from coframe.node.settings import SETTINGS_FILE_NAME, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus, NodeStorage, format_url
+from coframe.protocol.regions import assess_regions, describe_regions
 from coframe.protocol.status import STATUS_PATH, Durability, NodeStatus, PoolStatus
+from coframe.protocol.trust import TrustChain
 from coframe.storage.blobs.layout import get_fault_tolerance
 
 POLL_INTERVAL_S = 1.0
@@ -185,7 +187,12 @@ def show_nodes(
         pool_directory=pool_directory,
         root_key_path=root_key_path,
     )
-    status, durability = run_with_client(credentials, wait if should_wait else _fetch_progress)
+
+    async def fetch_statuses(client: PoolClient) -> tuple[NodeSetStatus, Durability | None, TrustChain | None]:
+        progress = await (wait(client) if should_wait else _fetch_progress(client))
+        return *progress, None if as_json else await _repeat_until_available(client.fetch_trust_chain)
+
+    status, durability, chain = run_with_client(credentials, fetch_statuses)
     node_set = status.node_set
     _update_node_urls(credentials, node_set)
     if as_json:
@@ -194,6 +201,9 @@ def show_nodes(
     nodes = sorted(dict.fromkeys([*enumerate(node_set.nodes), *enumerate(node_set.target)]), key=lambda item: item[0])
     rows = [(index, address.host, address.api_port, _describe_role(node_set, address)) for index, address in nodes]
     print_table([">Node", "Host", ">API port", "Role"], rows)
+    if chain is not None and len(certificates := chain.key_set.message.nodes) == len(node_set.target) > 1:
+        description = describe_regions(assess_regions([certificate.region for certificate in certificates]))
+        click.echo(f"With all {len(certificates)} nodes serving: {description}")
     if status.pending_step is None and durability is not None:
         margin, count = durability.tolerated_failure_count, node_set.serving_count
         reason = f" {durability.description}" if margin < get_fault_tolerance(count) else ""

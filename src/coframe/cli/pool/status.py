@@ -1,5 +1,6 @@
 """``coframe pool status`` and ``members``."""
 
+from itertools import combinations
 from pathlib import Path
 
 import click
@@ -9,6 +10,7 @@ from rich.filesize import decimal
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.protocol.errors import Reason
+from coframe.protocol.regions import describe_regions
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import format_names
 from coframe.storage.clock import format_time
@@ -51,6 +53,11 @@ def show_status(credentials: Path, as_json: bool) -> None:
             row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "no local problem"]
         rows.append(row)
     print_table([">Node", "Region", "URL", "State", "Release", ">Free disk", "Storage"], rows)
+    for first, second in combinations(status.regions, 2):
+        if round_trip_ms := first.round_trips_ms.get(second.name):
+            click.echo(f"Regions {first.name} and {second.name} have a round trip of {round_trip_ms} ms.")
+    if len(status.nodes) > 1:
+        click.echo(describe_regions(status.regions))
     for notice in (status.durability.description, *status.notices):
         click.echo(notice)
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable, Mapping, Sequence
+from itertools import product
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -30,8 +31,10 @@ from coframe.node.state.wrong_results import list_wrong_results
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.health import HealthView
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.pool_log import Discontinuity
+from coframe.protocol.regions import RegionStatus, assess_regions, count_signer_margin
 from coframe.protocol.releases import RELEASE, get_release_order
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.signatures import Signed
@@ -240,6 +243,10 @@ async def read_status(
         if report.metrics is not None and report.metrics.is_inconclusive:
             progress_notices.append(INCONCLUSIVE_CHECK_ADVICE)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
+    node_regions = [node.region or "" for node in nodes]
+    signing_nodes = [node.index for node in nodes if node.is_available and node.has_certified_key]
+    if len(set(node_regions)) > 1:
+        failure_limit = min(failure_limit, count_signer_margin(node_regions, signing_nodes))
     if announcement is not None:  # The sites need one node that they know.
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
     blobs, spare_count = context.runtime.blobs, None
@@ -283,7 +290,20 @@ async def read_status(
         site_errors=summarize_site_errors(site_errors),
         recovery=replace(recovery, pending_sites=()) if hides_sites else recovery,
         wrong_results=wrong_results,
+        regions=[
+            replace(region, round_trips_ms=_measure_round_trips(blobs.peers.health.view, region, node_regions))
+            for region in assess_regions(node_regions, signing_nodes, durability.tolerated_failure_count)
+        ],
     )
+
+
+def _measure_round_trips(view: HealthView, region: RegionStatus, node_regions: Sequence[str]) -> dict[str, int]:
+    round_trips_ms = {name: 0 for name in node_regions if name != region.name}
+    for source_index, (target_index, name) in product(region.node_indices, enumerate(node_regions)):
+        if name != region.name:
+            round_trip_ms = round(1000 * view.get_round_trip_s(target_index, source_index))
+            round_trips_ms[name] = max(round_trips_ms[name], round_trip_ms)
+    return round_trips_ms
 
 
 def _describe_wrong_result(result: WrongResult) -> str:
