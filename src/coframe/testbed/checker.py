@@ -137,7 +137,7 @@ def _check_chain(observations: Observations, revisions: Sequence[Revision]) -> I
         if (revision.number, revision.parent_hash) != (number, parent_hash):
             yield f"revision {revision.number} has parent {revision.parent_hash}, expected {number} and {parent_hash}"
     seen = {
-        (number, hash_message(signed.message)) for number, items in observations.revisions.items() for signed in items
+        (number, hash_message(revision)) for number, items in observations.revisions.items() for revision in items
     }
     seen |= {(item.revision, item.revision_hash) for items in observations.held_revisions.values() for item in items}
     for number, revision_hash in sorted(seen - set(enumerate(hashes))):
@@ -166,7 +166,7 @@ def _check_round_result(observed: RoundObservations, ended: EndedRound, revision
     """Promise 2: a round has one record and one result, and its revision is in the chain."""
     if other_hashes := observed.record_hashes - {hash_message(ended.report.record)}:
         yield f"clients saw the round records {sorted(other_hashes)}, which differ from the one in the report"
-    if any(signed.message != ended.result for signed in observed.results):
+    if any(result != ended.result for result in observed.results):
         yield "clients saw a round result that differs from the final one"
     published = [revision for revision in revisions if revision.round_number == ended.result.round_number]
     if published != ([] if ended.report.revision is None else [ended.report.revision]):

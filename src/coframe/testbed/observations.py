@@ -65,7 +65,7 @@ class SiteRound:
 @dataclass
 class RoundObservations:
     record_hashes: set[str] = field(default_factory=set)
-    results: set[Signed[RoundResult]] = field(default_factory=set)
+    results: set[RoundResult] = field(default_factory=set)
     opened_s: float = math.inf  # When any client first received the record.
     deadline_s: float = math.inf
     released_s: float | None = None
@@ -79,7 +79,7 @@ class Observations:
     def __init__(self, events: Iterable[Event] = ()) -> None:
         self._start: RunStarted | None = None
         self.rounds: defaultdict[int, RoundObservations] = defaultdict(RoundObservations)
-        self.revisions: defaultdict[int, set[Signed[Revision]]] = defaultdict(set)
+        self.revisions: defaultdict[int, set[Revision]] = defaultdict(set)
         self.held_revisions: defaultdict[str, list[RevisionHeld]] = defaultdict(list)
         self.head_reads: defaultdict[str, list[tuple[float, float, int]]] = defaultdict(list)  # Start, end, number.
         self.round_request_times: defaultdict[str, list[float]] = defaultdict(list)  # Of GET /v1/round, by client.
@@ -145,14 +145,14 @@ class Observations:
                 observed.deadline_s = min(observed.deadline_s, event.time_s + reply.remaining_ms / 1000)
         elif isinstance(reply, Signed):
             self.head_reads[event.client].append((event.started_s, event.time_s, reply.message.number))
-            self.revisions[reply.message.number].add(reply)
+            self.revisions[reply.message.number].add(reply.message)
         elif isinstance(reply, list):
             for signed in filter(None, reply):
                 if isinstance(signed.message, Revision):
-                    self.revisions[signed.message.number].add(signed)
+                    self.revisions[signed.message.number].add(signed.message)
                 else:
                     observed = self.rounds[signed.message.round_number]
-                    observed.results.add(signed)
+                    observed.results.add(signed.message)
                     observed.ended_s = min(observed.ended_s, event.time_s)
 
 
