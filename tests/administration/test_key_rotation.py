@@ -311,9 +311,15 @@ async def test_node_changes_certify_and_revoke_keys(pool: KeyPool, tmp_path: Pat
     for index in (1, 2):
         assert not (pool.directory / f"node-{index}/signing").exists()
         pool.cluster.start_node(index)
-    await pool.run_command("nodes", "--wait")
+    assert "survives the loss of any one of its 3 regions" in await pool.run_command("nodes", "--wait")
     pool.cluster.refresh_settings()
     assert await list_regions() == ["node-0", "north", "south"]
+    regions = (await pool.run_json_command("status"))["regions"]
+    assert [(region["name"], region["node_indices"]) for region in regions] == [
+        ("node-0", [0]),
+        ("north", [1]),
+        ("south", [2]),
+    ]
     assert [await pool.fetch_signer(index) for index in range(3)] == list_node_keys(await pool.run_json_command("keys"))
     await pool.run_round(2)
     history = await fetch_history(pool.administrator)  # Two regions sign the revisions from before the growth too.

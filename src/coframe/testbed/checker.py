@@ -136,9 +136,7 @@ def _check_chain(observations: Observations, revisions: Sequence[Revision]) -> I
     for number, (revision, parent_hash) in enumerate(zip(revisions, [ZERO_DIGEST, *hashes], strict=False)):
         if (revision.number, revision.parent_hash) != (number, parent_hash):
             yield f"revision {revision.number} has parent {revision.parent_hash}, expected {number} and {parent_hash}"
-    seen = {
-        (number, hash_message(revision)) for number, items in observations.revisions.items() for revision in items
-    }
+    seen = {(number, hash_message(revision)) for number, items in observations.revisions.items() for revision in items}
     seen |= {(item.revision, item.revision_hash) for items in observations.held_revisions.values() for item in items}
     for number, revision_hash in sorted(seen - set(enumerate(hashes))):
         yield f"a client saw revision {number} with hash {revision_hash}, which is not in the final chain"
