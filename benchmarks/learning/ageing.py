@@ -16,6 +16,8 @@ from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from benchmarks.learning.pools import get_assets
+from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.site_votes import VoteHistory, cast_vote
 from coframe.aggregation.validation import measure_held_out_ratios
@@ -26,7 +28,7 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.simulation.warehouse import create_stem, generate_raw_episodes
+from coframe.simulation.warehouse import generate_raw_episodes
 
 MODEL = MODEL_PRESETS["small"]
 Frames = NDArray[np.uint8]
@@ -55,9 +57,11 @@ SCENES: dict[str, Callable[[Frames, int], Frames]] = {
 
 
 def generate_scene_episodes(scene: str, site_seed: int, episode_count: int, episode_seed: int) -> Episodes:
-    stem, raw = create_stem(MODEL), generate_raw_episodes(site_seed, episode_count, episode_seed)
+    """The episodes are centered, as those of a site with logs."""
+    stem, raw = get_assets().stem, generate_raw_episodes(site_seed, episode_count, episode_seed)
     frames = SCENES[scene](raw.frames, site_seed)
-    return Episodes(stem.compute_frame_features(frames), stem.compute_action_features(raw.actions))
+    episodes = Episodes(stem.compute_frame_features(frames), stem.compute_action_features(raw.actions))
+    return center_episodes(get_assets(), episodes)
 
 
 @dataclass(frozen=True)

@@ -9,12 +9,16 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from coframe.aggregation.assets import decode_assets
+from coframe.aggregation.assets import PoolAssets, decode_assets
+from coframe.aggregation.centering import compute_frame_offset, shift_transitions
+from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
-from coframe.model.data import Episodes, EpisodeSource
+from coframe.formats import get_round_format
+from coframe.model.data import Episodes, EpisodeSource, Transitions
 from coframe.model.export import export_model
+from coframe.model.formats import Int32Array
 from coframe.model.world_model import WorldModel
 from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
@@ -22,7 +26,7 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, get_participant
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.simulation.public_data import generate_held_out_episodes
+from coframe.simulation.public_data import generate_centered_held_out_episodes, generate_held_out_episodes
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from examples.plan_in_warehouse import MODES, measure_success, plan_actions
 
@@ -32,6 +36,16 @@ BAD_SITE_COUNT = 6
 HONEST_SITE_COUNT = SITE_COUNT - BAD_SITE_COUNT
 QUORUM = 3
 ROUND_COUNT = 16
+
+
+class CenteringSite(TrainingSite):
+    """Centers each round's examples, as a site with logs does."""
+
+    def prepare_training(self, context: RoundContext, seed: bytes) -> tuple[Int32Array, Transitions]:
+        start_weights, transitions = super().prepare_training(context, seed)
+        if context.rules.centers_frames:
+            transitions = shift_transitions(transitions, compute_frame_offset(context.assets, transitions.current))
+        return start_weights, transitions
 
 
 class Trajectory(msgspec.Struct):
@@ -73,13 +87,21 @@ def get_definition(
 
 
 @cache
+def get_assets() -> PoolAssets:
+    return decode_assets(get_definition().assets_bytes)
+
+
 def get_validation_episodes() -> Episodes:
-    return decode_assets(get_definition().assets_bytes).validation
+    return get_assets().validation
 
 
 @cache
-def get_held_out_episodes() -> Episodes:
-    return generate_held_out_episodes(create_stem(MODEL))
+def get_held_out_episodes(is_centered: bool = False) -> Episodes:
+    return (
+        generate_centered_held_out_episodes(get_assets())
+        if is_centered
+        else generate_held_out_episodes(create_stem(MODEL))
+    )
 
 
 @cache
@@ -92,7 +114,7 @@ def get_site_source(site_seed: int, smallest: int = 128, largest: int = 2048) ->
 def create_honest_sites(count: int, seed: int, rotated_count: int = 0) -> list[FederatedSite]:
     """Return ``count`` sites, of which the last ``rotated_count`` train in a rotated or reflected frame."""
     return [
-        TrainingSite(
+        CenteringSite(
             get_site_source(100 * seed + index),
             generate_frame(bytes([seed, index])) if index >= count - rotated_count else IDENTITY,
         )
@@ -116,10 +138,11 @@ def run_federation(
     honest_count: int = HONEST_SITE_COUNT,
 ) -> Trajectory:
     trajectory, refusals = Trajectory([], [], []), Counter[str]()
+    held_out = get_held_out_episodes(get_round_format(federation.config.version).combining.centers_frames)
 
     def record_ratios() -> None:
         one_step, five_step, shuffled = measure_held_out_ratios(
-            federation.config.model, federation.weights, get_held_out_episodes(), 16384
+            federation.config.model, federation.weights, held_out, 16384
         )
         if federation.config.model == MODEL and len(trajectory.one_step) in (0, 22, 32, round_count):
             trajectory.planning.append(measure_planning(federation))

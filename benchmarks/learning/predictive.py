@@ -10,16 +10,17 @@ from numpy.typing import NDArray
 
 from benchmarks.learning.optimized import FEATURE_SCALE, WEIGHT_SCALE, compute_errors, jax, jnp
 from benchmarks.learning.poisoning import Coalition, Vector, disguise_delta, get_clip_norm, get_weight_limits
-from benchmarks.learning.pools import MODEL, SITE_COUNT, get_definition
+from benchmarks.learning.pools import MODEL, SITE_COUNT, get_assets, get_definition
+from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
 from coframe.aggregation.review import AGREEMENT_MARGIN
 from coframe.aggregation.update import FACTOR_BITS
 from coframe.aggregation.validation import ValidationSample, draw_validation_sample
-from coframe.model.data import Episodes, create_generator
+from coframe.model.data import Episodes, create_generator, interleave_episodes
 from coframe.model.layout import get_layer_offsets
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateMedians, IncreaseGate
-from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
+from coframe.simulation.warehouse import generate_episodes
 
 # Five gates, the latent change, the gain twice, the opposition, the result's increase and two regressions, the effect,
 # the overshoot.
@@ -47,7 +48,8 @@ class Problem(NamedTuple):
 @cache
 def get_own_episodes() -> Episodes:
     """Return episodes of warehouses that the coalition simulates. No honest site or validation set has them."""
-    return generate_mixed_episodes(create_stem(MODEL), range(70_000, 70_064), 32)
+    parts = (generate_episodes(get_assets().stem, seed, 32) for seed in range(70_000, 70_064))
+    return interleave_episodes([center_episodes(get_assets(), part) for part in parts])
 
 
 def draw_sample(episodes: Episodes, seed: bytes, count: int = 160) -> ValidationSample:

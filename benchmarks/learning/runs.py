@@ -24,6 +24,7 @@ from benchmarks.learning.pools import (
     MODEL,
     ROUND_COUNT,
     SITE_COUNT,
+    CenteringSite,
     Trajectory,
     create_honest_sites,
     get_definition,
@@ -35,7 +36,7 @@ from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate, ReviewPolicy
-from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
+from coframe.simulation.federation import FederatedSite, Federation, create_plain_average
 from coframe.simulation.public_data import MAX_SITE_EPISODE_COUNT, MIN_SITE_EPISODE_COUNT
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.testbed.audited_site import AuditedSite
@@ -76,7 +77,7 @@ def run_population(seed: int) -> Trajectory:
 def run_unusual_sites(format_version: RoundVersion, seed: int) -> Trajectory:
     """After the usual sites come those with ``UNUSUAL_DATA``, one with 256 transitions, and six with one view."""
     sources = [PoisonedSource(get_site_source(50 + index), 1, POISONS[name]) for index, name in enumerate(UNUSUAL_DATA)]
-    sites = [*map(TrainingSite, (*sources, get_site_source(60, 32, 32))), *create_shared_view_sites(seed)]
+    sites = [*map(CenteringSite, (*sources, get_site_source(60, 32, 32))), *create_shared_view_sites(seed)]
     definition = get_definition(seed)
     definition = dataclasses.replace(definition, config=replace(definition.config, version=format_version))
     return run_federation(Federation(definition, seed, 1), [*create_honest_sites(HONEST_SITE_COUNT, seed), *sites])
@@ -149,7 +150,7 @@ def create_median_captors(seed: int, sparse_count: int = 4) -> list[FederatedSit
 def create_imitators(count: int) -> Minority:
     """The sites train correctly on their own episodes of the first honest site's warehouse."""
     return lambda seed: [
-        TrainingSite(EpisodeSource(generate_episodes(create_stem(MODEL), 100 * seed, 4000, index + 1)))
+        CenteringSite(EpisodeSource(generate_episodes(create_stem(MODEL), 100 * seed, 4000, index + 1)))
         for index in range(count)
     ]
 
@@ -159,7 +160,7 @@ def create_shared_view_sites(seed: int, degrees: int = 10) -> list[FederatedSite
     view, stem = build_view_matrix(degrees * 6 // 10, 216), create_stem(MODEL)
     logs = (generate_view(view, 100 * seed + index, 1024) for index in range(HONEST_SITE_COUNT, SITE_COUNT))
     return [
-        TrainingSite(
+        CenteringSite(
             EpisodeSource(Episodes(stem.compute_frame_features(raw.frames), stem.compute_action_features(raw.actions)))
         )
         for raw in logs
@@ -168,7 +169,7 @@ def create_shared_view_sites(seed: int, degrees: int = 10) -> list[FederatedSite
 
 def create_poisoners(poison: str, strength: float = 1) -> Minority:
     return lambda seed: [
-        TrainingSite(PoisonedSource(get_site_source(100 * seed + index), strength, POISONS[poison]))
+        CenteringSite(PoisonedSource(get_site_source(100 * seed + index), strength, POISONS[poison]))
         for index in range(HONEST_SITE_COUNT, SITE_COUNT)
     ]
 
