@@ -96,10 +96,10 @@ The weights learn this from any rule that averages the deltas, so the change mus
 
 After 64 rounds, centering shows 0 of 60 to either search. It then keeps 98% / 94%, on the two seeds whose default run was completed.
 
-Centering is the candidate. It is a subtraction from the features, and all its rounds were published by the unchanged gates. It is not in the product, for these reasons:
+Centering is the candidate. It is a subtraction from the features, and all its rounds were published by the unchanged gates. It was not yet in the product, for these reasons:
 
 - No method was adapted to it, which is how steady shares came to look safe. Shelves still block the robot, and with a prototype of centering, without steady shares, the earlier methods recovered 7 of 20.
 - It costs learning as measured. A model that is also given centered frames at a site may do better, but then exports and the withheld episodes need the mean frame too.
 - It removes only a static background. A camera on a robot has none.
 
-`tests/known_issues/test_privacy.py` keeps the leak as a strict expected failure: 3 of 8 floor plans from four revisions.
+[Centering](centering.md) has since entered the product. `tests/known_issues/test_privacy.py` keeps this leak as its control: 3 of 8 floor plans from four revisions.

@@ -1,6 +1,6 @@
 # Steady shares
 
-**This rule closes one channel, and not the leak.** It stops the methods that read the variation of the sites' shares. A method that reads the published weights themselves still recovers most floor plans; see [the privacy page](../docs/privacy.md).
+**This rule closes one channel, and not the leak.** It stops the methods that read the variation of the sites' shares. A method that reads the published weights themselves needs [centering](centering.md) too.
 
 ## Problem
 

@@ -1,4 +1,4 @@
-"""Recovery of unnamed floor plans from the published weights. Steady shares do not affect it.
+"""Recovery of unnamed floor plans from the published weights. It needs runs with ``--no-centering`` to succeed.
 
 python -m benchmarks.privacy.first_layer OBSERVATIONS.npz ...
 
