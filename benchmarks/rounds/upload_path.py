@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.client.credentials import Credentials
+from coframe.client.link import Link
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.transport import ClientOptions, Exchange, PoolClient
 from coframe.node.node_directory import get_node_directory
@@ -42,6 +43,10 @@ LINK_QUEUE_S = 0.03
 
 def measure_cpu_time(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def read_peak_rss(process: psutil.Process) -> int:
+    return int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
 
 
 def limit_links(directory: Path, rates_mb_s: list[float]) -> None:
@@ -65,20 +70,21 @@ async def submit_bodies(
     rank: int,
     record: RoundRecord,
     bodies: list[bytes],
-    delay_s: float,
+    arguments: argparse.Namespace,
 ) -> list[Exchange]:
     payload, *answers = bodies
     fields = record.round_number, hash_message(record), record.parent_revision, credentials.name
     commitment = Commitment(*fields, hash_bytes(payload), len(payload), ZERO_DIGEST)
     exchanges: list[Exchange] = []
-    async with PoolClient(credentials, ClientOptions(observer=exchanges.append, monitor=monitor)) as client:
+    options = ClientOptions(link=Link(arguments.uplink_mbit_s), observer=exchanges.append, monitor=monitor)
+    async with PoolClient(credentials, options) as client:
         client.connection.select_node(rank)
         await client.get_member()
         await start.wait()
         exchanges.clear()
         await client.submit_payload(credentials.key.sign_message(commitment), payload)
         for exchange_index, answer in enumerate(answers):
-            await asyncio.sleep(delay_s / len(answers))
+            await asyncio.sleep(arguments.answer_delay_s / len(answers))
             await client.send_answer(record.round_number, exchange_index, answer)
     return exchanges
 
@@ -121,7 +127,7 @@ async def run_waves(directory: Path, arguments: argparse.Namespace) -> None:
             initial_cpu_s = [measure_cpu_time(group) for group in (workers, members)]
             exchanges = await asyncio.gather(
                 *(
-                    submit_bodies(site, monitor, start, rank, record.message, bodies[rank], arguments.answer_delay_s)
+                    submit_bodies(site, monitor, start, rank, record.message, bodies[rank], arguments)
                     for rank, site in enumerate(wave_sites)
                 )
             )
@@ -129,10 +135,10 @@ async def run_waves(directory: Path, arguments: argparse.Namespace) -> None:
                 1000 * (measure_cpu_time(group) - initial_s) / arguments.sites
                 for group, initial_s in zip((workers, members), initial_cpu_s, strict=True)
             )
-            rss_mb = max(worker.memory_info().rss for worker in workers) / 1e6
+            rss_mb = max(read_peak_rss(worker) for worker in workers) / 1e6
             print(
                 f"wave {wave}: {describe_wave(exchanges, sum(arguments.sizes))}, "
-                f"largest worker {rss_mb:.0f} MB, {worker_ms:.1f} ms a delta and {etcd_ms:.1f} ms in etcd",
+                f"largest peak RSS {rss_mb:.0f} MB, {worker_ms:.1f} ms a delta and {etcd_ms:.1f} ms in etcd",
                 flush=True,
             )
 
@@ -147,6 +153,7 @@ def main() -> None:
         "--sizes", type=int, nargs=4, default=[5_400_000, 11_000, 21_000, 2_300_000], help="payload, then answers"
     )
     parser.add_argument("--link-mb-s", type=float, nargs="+", help="for each node")
+    parser.add_argument("--uplink-mbit-s", type=float, help="for each site")
     parser.add_argument("--answer-delay-s", type=float, default=0, help="a site's time for its three answers")
     parser.add_argument("--directory", type=Path, default=Path(), help="on the disk that the nodes use")
     arguments = parser.parse_args()

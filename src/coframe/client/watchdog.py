@@ -15,7 +15,9 @@ from coframe.protocol.errors import UnavailableError
 PROBE_INTERVAL_S = 0.5
 MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies, except in a download.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
-SLOW_NODE_GRACE_S = 2.0  # For a body in progress. A slow node gets no new work, so it can often finish this.
+# For a body in progress, which a slow node can often finish because it gets no new work. Also for a long poll: the
+# votes of a saturated pool change often, and all the polls of a node would move with each, on new connections.
+SLOW_NODE_GRACE_S = 2.0
 
 T = TypeVar("T")
 
@@ -66,8 +68,11 @@ class Watchdog:
             has_failed = await self.client.monitor.detect_failure(node_index, grace_period_s, extra_timeout_s)
             if self.should_avoid_node(node_index):
                 avoided_at = min(avoided_at, time.monotonic())
-                if has_failed or not attempt.upload_duration_s or time.monotonic() - avoided_at >= SLOW_NODE_GRACE_S:
+                has_grace = attempt.upload_duration_s or attempt.expected_wait_s
+                if has_failed or not has_grace or time.monotonic() - avoided_at >= SLOW_NODE_GRACE_S:
                     return StallError("the pool reports that the node is slow or lost")
+            elif attempt.expected_wait_s:
+                avoided_at = math.inf
             idle_s = attempt.get_idle_duration()
             if idle_s < max(PROBE_INTERVAL_S, time.monotonic() - started_at):
                 continue

@@ -1,15 +1,21 @@
 import asyncio
+import time
 
 import pytest
 
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.upload_scheduler import (
+    MAX_LOOP_LAG_S,
     MAX_PERMIT_BYTES,
+    MAX_PERMIT_LIMIT,
+    MIN_PERMIT_BYTES,
+    MIN_PERMIT_LIMIT,
     PAYLOAD_CAPACITY_BYTES,
     Permit,
     Priority,
     UploadScheduler,
 )
+from tests.storage.blobs.store_cluster import wait_until
 
 
 @pytest.fixture
@@ -24,8 +30,8 @@ async def payloads(scheduler):
     return [await queue_permit(scheduler, Priority.NEW_PAYLOAD) for _ in range(count)]
 
 
-async def queue_permit(scheduler, priority):
-    permit = Permit(scheduler, priority, MAX_PERMIT_BYTES)
+async def queue_permit(scheduler, priority, body_size=MAX_PERMIT_BYTES):
+    permit = Permit(scheduler, priority, body_size)
     permit.acquisition = asyncio.create_task(permit.acquire())
     await asyncio.sleep(0)
     return permit
@@ -86,3 +92,16 @@ async def test_site_that_has_moved_is_shed_again_after_the_new_sites(scheduler, 
         assert scheduler.waiter_count == waiter_count
         with pytest.raises(RefusalError):
             await permit.acquisition
+
+
+async def test_lagging_event_loop_admits_few_bodies_until_it_has_recovered(scheduler, monkeypatch):
+    permits = [await queue_permit(scheduler, Priority.NEW_PAYLOAD, MIN_PERMIT_BYTES) for _ in range(100)]
+    for _ in range(10):
+        time.sleep(3 * MAX_LOOP_LAG_S)
+        await asyncio.sleep(0.001)
+    for permit in [permit for permit in permits if permit.is_held]:
+        permit.release()
+    assert sum(permit.is_held for permit in permits) == MIN_PERMIT_LIMIT
+    assert (await queue_permit(scheduler, Priority.FIRST_ANSWER, MIN_PERMIT_BYTES)).is_held
+    monkeypatch.setattr("coframe.storage.blobs.upload_scheduler.MAX_LOOP_LAG_S", 60)
+    await wait_until(lambda: sum(permit.is_held for permit in permits) == MAX_PERMIT_LIMIT - 1)

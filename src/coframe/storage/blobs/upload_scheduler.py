@@ -5,6 +5,7 @@ so a burst holds little memory, a node's death repeats few bytes, and a waiting 
 """
 
 import asyncio
+import math
 from collections import OrderedDict
 from enum import IntEnum
 from itertools import chain, islice
@@ -16,6 +17,12 @@ PAYLOAD_CAPACITY_BYTES = 26 << 20  # Less leaves the links idle, and more makes 
 ANSWER_CAPACITY_BYTES = 38 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
 MIN_PERMIT_BYTES = 1 << 20  # Bounds the number of permits.
 MAX_PERMIT_BYTES = 2 * STRIPE_SIZE  # One stripe arrives while the previous one is replicated.
+# While the process is short of CPU time, further bodies in progress add no throughput. They only delay etcd, the
+# heartbeats and the probes until those time out. So the permits are also limited in number, by the event loop's lag.
+MAX_LOOP_LAG_S = 0.05
+LAG_SAMPLE_INTERVAL_S = 0.05
+MIN_PERMIT_LIMIT, MAX_PERMIT_LIMIT = 2, PAYLOAD_CAPACITY_BYTES // MIN_PERMIT_BYTES
+INITIAL_PERMIT_LIMIT = 8
 
 
 class Priority(IntEnum):
@@ -83,7 +90,9 @@ class UploadScheduler:
 
     def __init__(self) -> None:
         self._queues: list[OrderedDict[Permit, None]] = [OrderedDict() for _ in Priority]
-        self._used_bytes = 0
+        self._used_bytes = self._held_count = 0
+        self.permit_limit = INITIAL_PERMIT_LIMIT
+        self._lag_timer: asyncio.TimerHandle | None = None
 
     @property
     def waiter_count(self) -> int:
@@ -100,6 +109,7 @@ class UploadScheduler:
 
     def return_capacity(self, byte_count: int) -> None:
         self._used_bytes -= byte_count
+        self._held_count -= 1
         self._grant_permits()
 
     def shed_waiters(self, max_count: int, min_wait_s: float) -> None:
@@ -113,14 +123,31 @@ class UploadScheduler:
                     f"the upload has waited {waited_s:.1f} s for this node, and other nodes have shorter queues"
                 )
 
+    def _sample_loop_lag(self) -> None:
+        """Halve the limit after a lag, and otherwise raise it while a permit waits. An idle scheduler has no timer."""
+        loop, timer, self._lag_timer = asyncio.get_running_loop(), self._lag_timer, None
+        if timer is not None and loop.time() - timer.when() > MAX_LOOP_LAG_S:
+            self.permit_limit = max(MIN_PERMIT_LIMIT, self.permit_limit // 2)
+        elif any(self._queues):
+            self.permit_limit = min(MAX_PERMIT_LIMIT, self.permit_limit + 1)
+        self._grant_permits()
+
+    def _has_capacity(self, permit: Permit) -> bool:
+        capacity_bytes = permit.priority.capacity_bytes
+        max_count = math.ceil(self.permit_limit * capacity_bytes / PAYLOAD_CAPACITY_BYTES)
+        return self._used_bytes + permit.byte_count <= capacity_bytes and self._held_count < max_count
+
     def _grant_permits(self) -> None:
+        if self._lag_timer is None and any(self._queues):
+            self._lag_timer = asyncio.get_running_loop().call_later(LAG_SAMPLE_INTERVAL_S, self._sample_loop_lag)
         for queue in self._queues:
             while queue:
                 permit = next(iter(queue))
-                if self._used_bytes + permit.byte_count > permit.priority.capacity_bytes:
+                if not self._has_capacity(permit):
                     return
                 del queue[permit]
                 self._used_bytes += permit.byte_count
+                self._held_count += 1
                 permit.is_held, permit.can_move = True, False
                 if permit.priority is Priority.NEW_PAYLOAD:
                     permit.priority = Priority.STARTED_PAYLOAD
