@@ -78,6 +78,8 @@ def create_client(pool: SimulatedPool, name: str) -> PoolClient:
     credentials.trust_store.trust_root = pool.trust_root
     client = PoolClient(credentials, options)
     client.connection.select_node(pool.world.random.randrange(100))
+    if name.endswith(("1", "3", "5")):  # As a site of a pool whose regions are far apart, it pipelines its payload.
+        client.connection.monitor.distances.is_measured.set()
     return client
 
 

@@ -44,7 +44,7 @@ async def test_site_sends_its_round_to_the_nearest_node_on_warm_connections(pool
     set_distances(nodes, (0.5, 0.5, 0))
     async with create_site(rank=0) as site:
         assert (await run_audited_round(pool, site)).revision == 1
-        await wait_until(lambda: nodes[2].targets.count("/v1/time") >= 2)
+        await wait_until(lambda: "/v1/time" in nodes[2].targets)
     assert [any("/payload" in target for target in node.targets) for node in nodes] == [False, False, True]
     assert nodes[2].count_downloads({pool.revisions[0].weights.digest, pool.revisions[1].update.digest}) == 2
 

@@ -69,21 +69,25 @@ class ClientState:
         self.monitor = options.monitor or NodeMonitor(credentials.current_identity, options.proxy, options.no_proxy)
         self.node_release: str | None = None  # As the latest reply reports it.
         self.idle_timeout_s = MAX_IDLE_S
-        self._session: aiohttp.ClientSession | None = None
+        self.request_count = 0  # In progress, other than downloads.
+        self._sessions: dict[bool, aiohttp.ClientSession] = {}
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        for session in self._sessions.values():
+            await session.close()
         if self.options.monitor is None:
             await self.monitor.close()
 
-    def get_session(self) -> aiohttp.ClientSession:
-        if self._session is None:
+    def get_session(self, is_download: bool = False) -> aiohttp.ClientSession:
+        """A session uses its connections in turn. Without the downloads it has one, so a submission stays on the API
+        worker that has cached its slot, and its last answer finds the congestion window open.
+        """
+        if is_download not in self._sessions:
             options = self.options
-            self._session = create_session(
+            self._sessions[is_download] = create_session(
                 self.credentials.identity, options.proxy, options.no_proxy, options.link.max_unsent_bytes
             )
-        return self._session
+        return self._sessions[is_download]
 
 
 def _get_expected_wait(url: URL) -> float:
@@ -126,7 +130,8 @@ class Attempt:
     async def _send_once(self, request: Request) -> Exchange:
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
         self.tcp_socket = self._transport = None
-        self.is_download = request.receive_chunk is not None
+        self.is_download = request.receive_chunk is not None or request.uses_download_connection
+        self._client.request_count += (own_count := not self.is_download)
         token = transport_observer.set(self._record_transport)
         try:
             await self._run_exchange(request, exchange)
@@ -142,6 +147,7 @@ class Attempt:
             raise
         finally:
             transport_observer.reset(token)
+            self._client.request_count -= own_count
             exchange.ended_at = time.monotonic()
             if self._client.options.observer is not None:
                 self._client.options.observer(exchange)
@@ -179,7 +185,7 @@ class Attempt:
             exchange.sent_bytes, exchange.sent_at = len(body), time.monotonic()
         url = URL(self.node_url + request.target, encoded=True)
         self.expected_wait_s, self._active_at = _get_expected_wait(url), time.monotonic()
-        session, middlewares = self._client.get_session(), self._client.options.middlewares
+        session, middlewares = self._client.get_session(self.is_download), self._client.options.middlewares
         ssl = get_ssl_context(credentials.trust_store.get_ca_certificate(credentials.identity.ca_certificate))
         async with session.request(
             request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares, ssl=ssl

@@ -56,3 +56,4 @@ class Request:
     range_start: int = 0
     receive_chunk: Callable[[bytes], None] | None = None
     body_hash: str | None = None  # Signed in place of the hash of ``body``, which then is a suffix of that content.
+    uses_download_connection: bool = False  # As a request with ``receive_chunk`` always does.

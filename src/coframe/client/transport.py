@@ -110,12 +110,17 @@ class PoolClient:
         """Send the commitment and whatever part of ``payload`` the nodes lack. The returned status has a receipt."""
         upload = Upload(f"/v1/rounds/{commitment.message.round_number}/payload", payload, None, before_chunk)
 
+        # Between regions, the first attempt sends the payload while the node pins the commitment.
+        is_next_pipelined = self.connection.monitor.distances.is_measured.is_set()
+
         async def upload_remainder(attempt: Attempt) -> SubmissionStatus:
-            status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment))
+            nonlocal is_next_pipelined
+            is_pipelined, is_next_pipelined = is_next_pipelined, False
+            status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment, is_pipelined))
             if status.receipt is None:
                 if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
                     raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")
-                status = await upload.send_remainder(attempt, status.upload_offset)
+                status = await upload.send_remainder(attempt, status.upload_offset, is_pipelined)
             if status.receipt is None:
                 raise UnavailableError("the node received the payload but returned no receipt")
             return status
@@ -318,8 +323,9 @@ class PoolClient:
             raise
 
 
-def _build_commitment_request(commitment: Signed[Commitment]) -> Request:
-    return Request("POST", f"/v1/rounds/{commitment.message.round_number}/commitment", SubmissionStatus, commitment)
+def _build_commitment_request(commitment: Signed[Commitment], is_pipelined: bool = False) -> Request:
+    target = f"/v1/rounds/{commitment.message.round_number}/commitment" + ("?pipelined=1" if is_pipelined else "")
+    return Request("POST", target, SubmissionStatus, commitment)
 
 
 def _build_status_request(round_number: int, includes_answer_offset: bool = False) -> Request:

@@ -21,7 +21,7 @@ class Upload:
         self._before_chunk = before_chunk
         self._max_offset = self._mismatch_count = 0
 
-    async def send_remainder(self, attempt: Attempt, offset: int) -> SubmissionStatus:
+    async def send_remainder(self, attempt: Attempt, offset: int, is_pipelined: bool = False) -> SubmissionStatus:
         """Send the content from ``offset``, up to which the nodes say that they have it."""
         offset, before_chunk = min(offset, len(self._content)), self._before_chunk
         if offset > self._max_offset:
@@ -30,7 +30,7 @@ class Upload:
             offset = self._mismatch_count = 0
         request = Request(
             "PUT",
-            f"{self._target}?offset={offset}",
+            f"{self._target}?offset={offset}" + ("&pipelined=1" if is_pipelined else ""),
             SubmissionStatus,
             body=self._content[offset:],
             is_body_signed=self._content_hash is not None,

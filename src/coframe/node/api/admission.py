@@ -147,11 +147,14 @@ class Admission:
         """Return how many sites wait for a permit or send a payload. A slow sender counts too."""
         return len(self._upload_request_counts)
 
-    async def pin_commitment(self, signed: Signed[Commitment]) -> SubmissionStatus:
-        """Return once the site may send its payload."""
+    async def pin_commitment(self, signed: Signed[Commitment], is_pipelined: bool = False) -> SubmissionStatus:
+        """Return once the site may send its payload. With ``is_pipelined``, the slot may not exist yet."""
         with count_node_wait():
             async with self._refuse_when_stalled():
-                state, slot, is_new = await self._slots.pin_commitment(signed)
+                if is_pipelined and await self._slots.start_pin(signed):
+                    state, slot, is_new = self._view.state, Slot(signed), True
+                else:
+                    state, slot, is_new = await self._slots.pin_commitment(signed)
             # The query of the other nodes for the offset could outlast a reservation, so it comes first.
             new_status = SubmissionStatus(hash_message(signed.message), 0, None, None, None)
             status = new_status if is_new else await self._build_status(state, slot)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.concurrency.tasks import start_task
 from coframe.formats.budget import compute_round_budget
 from coframe.node.api.commitment_checks import check_commitment
 from coframe.node.state.ledger import Ledger, RoundState, Slot
@@ -46,6 +47,26 @@ class SlotTransitions:
         self._node_index = node_index
         self._cached_slots: dict[str, Slot] = {}  # As this process last wrote them. They save the next request a read.
         self._pinned_rounds: dict[str, int] = {}  # The newest round in which each site is known to have a slot.
+        self._started_pins: dict[str, tuple[Slot, asyncio.Task[object]]] = {}  # Each site's newest, of ``start_pin``.
+
+    async def start_pin(self, signed: Signed[Commitment]) -> bool:
+        """Pin a commitment in the background if it appears to be the site's first, and return whether it does.
+
+        The payload is received meanwhile, and ``mark_saved`` waits for the pin. So in one round, a site can make each
+        process store one payload that no slot names.
+        """
+        round_number, participant, state = signed.message.round_number, signed.message.participant, self._view.state
+        if not is_round_open(state, round_number):
+            return False
+        await check_commitment(self._records, state, signed)
+        if await self._ledger.get_local_slot(round_number, participant) is not None:
+            return False
+        started_slot, _ = self._started_pins.get(participant, (None, None))
+        if started_slot is not None and started_slot.commitment.message.round_number == round_number:
+            return False
+        self._cached_slots[participant] = Slot(signed)
+        self._started_pins[participant] = Slot(signed), start_task(self.pin_commitment(signed))
+        return True
 
     async def pin_commitment(self, signed: Signed[Commitment]) -> tuple[RoundState, Slot, bool]:
         """Also return whether this call created the slot."""
@@ -82,6 +103,11 @@ class SlotTransitions:
 
     async def mark_saved(self, state: RoundState, slot: Slot, progress: UploadProgress) -> tuple[RoundState, Slot]:
         """The receipt must not precede this transaction, nor the transaction the payload's durable copies."""
+        started_slot, pin_task = self._started_pins.get(slot.participant, (None, None))
+        if pin_task is not None and started_slot == slot:
+            await asyncio.wait([pin_task])
+            if pin_task.exception() is not None:
+                await self.pin_commitment(slot.commitment)  # It raises a final refusal again.
         saved = replace(slot, node_index=self._node_index)
         if await self._ledger.swap_slot(slot, saved, state):
             reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
@@ -155,9 +181,11 @@ class SlotTransitions:
     async def _get_cached_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
         """Like ``require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
         slot, state = self._cached_slots.pop(participant, None), self._view.state
-        is_usable = slot and (slot.commitment.message.round_number, slot.progress) == (round_number, progress)
-        if slot is not None and is_usable and is_round_open(state, round_number):
-            return state, slot
+        if is_round_open(state, round_number):
+            if slot is None or (slot.commitment.message.round_number, slot.progress) != (round_number, progress):
+                slot = await self._ledger.get_local_slot(round_number, participant)
+            if slot is not None and slot.progress == progress:
+                return state, slot
         return await self.require_slot(round_number, participant)
 
     async def _get_state(self, round_number: int) -> RoundState:

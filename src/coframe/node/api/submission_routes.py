@@ -39,7 +39,7 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
     await call.context.admission.pacer.wait_for_token(member.name)
     async with call.context.admission.refusals.record_refusal(member.name, round_number):
         with call.context.transfers.track_transfer(call.request, member.name, round_number):
-            return await call.context.admission.pin_commitment(signed)
+            return await call.context.admission.pin_commitment(signed, call.get_count("pipelined", 0) > 0)
 
 
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
@@ -48,7 +48,13 @@ async def put_payload(call: Call, member: Member) -> SubmissionStatus:
         body = RequestBody(call.request)
         with context.transfers.track_transfer(call.request, member.name, round_number, body):
             size = call.request.content_length
-            return await context.admission.save_payload(member.name, round_number, offset, size, body)
+            try:
+                return await context.admission.save_payload(member.name, round_number, offset, size, body)
+            except RefusalError as error:
+                if error.reason is Reason.NOT_FOUND and call.get_count("pipelined", 0):
+                    message = f"the payload arrived before the commitment was pinned; send both again ({error.message})"
+                    raise RefusalError(Reason.OFFSET_MISMATCH, message) from error
+                raise
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:

@@ -417,6 +417,11 @@ class Ledger:
     async def get_slot(self, round_number: int, participant: str) -> Slot | None:
         return await self._get_message(_format_slot_key(round_number, participant), Slot)
 
+    async def get_local_slot(self, round_number: int, participant: str) -> Slot | None:
+        """The result may be stale."""
+        value = await self._metadata.get_local(_format_slot_key(round_number, participant))
+        return None if value is None else decode_message(value, Slot)
+
     async def list_slots(self, round_number: int) -> list[Slot]:
         values = await self._metadata.get_prefix(_format_slot_key(round_number, ""))
         return [decode_message(value, Slot) for value in values.values()]

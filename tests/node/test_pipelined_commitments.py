@@ -1,0 +1,97 @@
+"""A site may send its payload while the node pins the commitment. The receipt still needs the pin."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from coframe.node.api import slots
+from coframe.node.api.slots import SlotTransitions, UploadProgress
+from coframe.node.state.ledger import Slot
+from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment
+from coframe.protocol.signatures import Signed
+from tests.node.api_pool import expect_refusal
+
+PROGRESS = UploadProgress(0, 0, 1)
+
+
+def build_commitment(payload_hash: str) -> Signed[Commitment]:
+    return Signed(Commitment(1, ZERO_DIGEST, 0, "site", payload_hash, 1, ZERO_DIGEST), 2 * ZERO_DIGEST)
+
+
+FIRST, SECOND = build_commitment("1" * 64), build_commitment("2" * 64)
+
+
+class DelayedLedger:
+    """Holds one slot. Its writes wait for ``is_released``, and it has no linearizable read before that."""
+
+    def __init__(self) -> None:
+        self.slot: Slot | None = None
+        self.is_released = asyncio.Event()
+
+    async def swap_slot(self, previous, slot, _open_state=None) -> bool:
+        await self.is_released.wait()
+        if is_expected := self.slot == previous:
+            self.slot = slot
+        return is_expected
+
+    async def get_local_slot(self, _round_number, _participant) -> Slot | None:
+        return self.slot
+
+    async def get_slot(self, _round_number, _participant) -> Slot | None:
+        await self.is_released.wait()
+        return self.slot
+
+
+@pytest.fixture
+def ledger():
+    return DelayedLedger()
+
+
+@pytest.fixture
+def workers(ledger, monkeypatch):
+    monkeypatch.setattr(slots, "check_commitment", AsyncMock())
+    view = SimpleNamespace(state=SimpleNamespace(phase="open", round_number=1, ended_round_number=0))
+    return [SlotTransitions(ledger, view, None, node_index) for node_index in range(2)]
+
+
+async def test_payload_is_admitted_before_the_pin_and_saved_after_it(ledger, workers):
+    assert await workers[0].start_pin(FIRST)
+    state, slot = await workers[0].get_slot_for_payload(1, "site")
+    assert (slot, ledger.slot) == (Slot(FIRST), None)
+    ledger.is_released.set()
+    await workers[0].mark_saved(state, slot, PROGRESS)
+    assert ledger.slot == Slot(FIRST, 0)
+
+
+async def test_second_of_two_concurrent_commitments_gets_no_receipt(ledger, workers):
+    assert await workers[0].start_pin(FIRST)
+    assert not await workers[0].start_pin(SECOND)
+    assert await workers[1].start_pin(SECOND)
+    state, slot = await workers[1].get_slot_for_payload(1, "site")
+    ledger.is_released.set()
+    with expect_refusal(Reason.CONFLICTING_COMMITMENT, "the limit is one a round"):
+        await workers[1].mark_saved(state, slot, PROGRESS)
+    assert ledger.slot == Slot(FIRST)
+
+
+async def test_failed_pin_is_repeated_before_the_save(ledger, workers, monkeypatch):
+    swap_slot = ledger.swap_slot
+
+    async def fail_once(*_arguments):
+        monkeypatch.setattr(ledger, "swap_slot", swap_slot)
+        raise UnavailableError("the transaction timed out")
+
+    monkeypatch.setattr(ledger, "swap_slot", fail_once)
+    ledger.is_released.set()
+    assert await workers[0].start_pin(FIRST)
+    await workers[0].mark_saved(*await workers[0].get_slot_for_payload(1, "site"), PROGRESS)
+    assert ledger.slot == Slot(FIRST, 0)
+
+
+async def test_another_worker_takes_an_answer_without_a_linearizable_read(ledger, workers):
+    ledger.slot = Slot(FIRST, 0)
+    assert not await workers[1].start_pin(FIRST)
+    assert (await workers[1].get_slot_for_answer(1, "site", 0))[1] == ledger.slot
