@@ -92,7 +92,7 @@ class UploadScheduler:
         self._queues: list[OrderedDict[Permit, None]] = [OrderedDict() for _ in Priority]
         self._used_bytes = self._held_count = 0
         self.permit_limit = INITIAL_PERMIT_LIMIT
-        self._lag_timer: asyncio.TimerHandle | None = None
+        self._is_sampling = False
 
     @property
     def waiter_count(self) -> int:
@@ -123,10 +123,10 @@ class UploadScheduler:
                     f"the upload has waited {waited_s:.1f} s for this node, and other nodes have shorter queues"
                 )
 
-    def _sample_loop_lag(self) -> None:
+    def _sample_loop_lag(self, due_at: float) -> None:
         """Halve the limit after a lag, and otherwise raise it while a permit waits. An idle scheduler has no timer."""
-        loop, timer, self._lag_timer = asyncio.get_running_loop(), self._lag_timer, None
-        if timer is not None and loop.time() - timer.when() > MAX_LOOP_LAG_S:
+        self._is_sampling = False
+        if asyncio.get_running_loop().time() - due_at > MAX_LOOP_LAG_S:
             self.permit_limit = max(MIN_PERMIT_LIMIT, self.permit_limit // 2)
         elif any(self._queues):
             self.permit_limit = min(MAX_PERMIT_LIMIT, self.permit_limit + 1)
@@ -138,8 +138,9 @@ class UploadScheduler:
         return self._used_bytes + permit.byte_count <= capacity_bytes and self._held_count < max_count
 
     def _grant_permits(self) -> None:
-        if self._lag_timer is None and any(self._queues):
-            self._lag_timer = asyncio.get_running_loop().call_later(LAG_SAMPLE_INTERVAL_S, self._sample_loop_lag)
+        if not self._is_sampling and any(self._queues):
+            self._is_sampling, loop = True, asyncio.get_running_loop()
+            loop.call_later(LAG_SAMPLE_INTERVAL_S, self._sample_loop_lag, loop.time() + LAG_SAMPLE_INTERVAL_S)
         for queue in self._queues:
             while queue:
                 permit = next(iter(queue))
