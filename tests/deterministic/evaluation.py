@@ -49,8 +49,21 @@ class SimulatedSum:
     def clear(self) -> None:
         self.values.fill(0)
 
+    def copy_from(self, other: "SimulatedSum") -> None:
+        self.values[:] = other.values
+
+    def add_exports(self, exports: Sequence[bytes]) -> None:
+        self.values += sum(np.frombuffer(export, np.int32) for export in exports)
+
+    def compute_keyed_checksum(self, key: bytes) -> int:
+        return self.compute_export_checksum([self.values.tobytes()], key)
+
+    def compute_export_checksum(self, exports: Sequence[bytes], key: bytes) -> int:
+        return sum(int(np.frombuffer(export, np.int32) @ np.frombuffer(key, np.uint32)) for export in exports)
+
     def inject_error(self) -> None:
-        self.values += 1
+        """The error keeps the checksum, as a node can that knows its key."""
+        self.values += np.resize([1, -1], WEIGHT_COUNT)
 
     def export_stripe(self, stripe: Stripe) -> bytes:
         return self.values[stripe.start : stripe.end].tobytes()

@@ -30,6 +30,10 @@ def build_wrong_workload(action: Action, target: int | str, site_count: int = SI
         (Action.WRONG_VERDICTS, 0, ("a", "b", "c"), [0]),
         (Action.WRONG_VERDICTS, 2, ("a", "b", "c"), [2]),  # Only its self-test shows the fault.
         (Action.WRONG_VERDICTS, "region:b", FIVE_NODE_REGIONS, [2, 3]),
+        (Action.WRONG_SUM, 0, ("a", "b", "c"), [0]),  # The publisher.
+        (Action.WRONG_SUM, 2, ("a", "b", "c"), [2]),  # It only applies the update.
+        (Action.WRONG_SUM, 1, FIVE_NODE_REGIONS, [1]),  # Its stripe also makes the result of node 0 wrong.
+        (Action.WRONG_SUM, "region:b", FIVE_NODE_REGIONS, [2, 3]),
     ],
 )
 def test_every_round_publishes_what_replay_computes_and_the_wrong_nodes_are_named(
@@ -48,3 +52,13 @@ def test_wrong_verdicts_are_recorded_without_the_cross_check(tmp_path: Path, mon
     summary = run_simulation(workload, SimulationOptions(tmp_path, process_count=2, replay="bundle"))
     assert summary.replay_matches is False
     assert summary.rounds[0].refusals == {"audit_failed": SITE_COUNT}
+
+
+def test_wrong_sum_is_published_without_the_cross_check(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PYTHONPATH", str(DEFECT_DIRECTORY), prepend=os.pathsep)
+    monkeypatch.setenv("COFRAME_TEST_DEFECT", "adopt_first_region_result")
+    workload = build_wrong_workload(Action.WRONG_SUM, 0, node_count=3, regions=("a", "b", "c"))
+    workload = replace(workload, run=replace(workload.run, round_count=1))
+    summary = run_simulation(workload, SimulationOptions(tmp_path, process_count=2, replay="bundle"))
+    assert [item.outcome for item in summary.rounds] == ["published"]
+    assert summary.replay_matches is False

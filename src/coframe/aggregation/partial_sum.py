@@ -2,7 +2,7 @@
 
 import struct
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
@@ -14,13 +14,14 @@ from coframe.aggregation import _native
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.buffers import allocate_buffer
-from coframe.protocol.encoding import Bytes
+from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.errors import IntegrityError
 
 BLOCK_LENGTH = 256  # Sums that are packed to one width.
 # A contribution is below 2**18 in magnitude, so an int32 holds the sum of this many.
 MAX_CONTRIBUTION_COUNT = 1 << 13
 CHECKSUM_MODULUS = 1 << 32
+KEYED_CHECKSUM_MODULUS = 1 << 64
 _EXPORT_HEADER = struct.Struct("<4sIQQ")  # Magic, version, start, end.
 _PART_LENGTH = 1 << 19
 _NO_SUMS = np.empty(0, np.int32)
@@ -63,6 +64,22 @@ def _encode_export_header(stripe: Stripe) -> bytes:
     return _EXPORT_HEADER.pack(b"CFPS", 1, *stripe)
 
 
+def _compute_keyed_checksum(parts: Iterable[tuple[Stripe, NDArray[np.int32]]], key: bytes) -> int:
+    """Return u·M·v modulo 2**64, where M has a row for each block, and u and v derive from ``key``.
+
+    It is linear. An error is below 2**32, so one that is chosen without ``key`` passes with a chance below 2**-27.
+    """
+
+    def draw_factors(count: int, *labels: bytes) -> NDArray[np.int64]:
+        return np.frombuffer(derive_bytes("sum checksum", key, *labels, length=8 * count), "<i8")
+
+    column_factors, checksum = draw_factors(BLOCK_LENGTH), 0
+    for part, sums in parts:
+        rows = sums.reshape(-1, BLOCK_LENGTH)
+        checksum += int(draw_factors(len(rows), part.start.to_bytes(8, "little")) @ (rows @ column_factors))
+    return checksum % KEYED_CHECKSUM_MODULUS
+
+
 class PartialSum:
     """The sum of some contributions. Several threads may add at once."""
 
@@ -74,6 +91,29 @@ class PartialSum:
 
     def clear(self) -> None:
         self._sums.fill(0)
+
+    def copy_from(self, other: "PartialSum") -> None:
+        np.copyto(self._sums, other._sums)
+
+    def add_exports(self, exports: Sequence[Bytes]) -> None:
+        """``exports`` are of the whole range of weights. No other addition may be running."""
+        for part, sums in self._unpack_exports(exports):
+            self.get_sums(part)[:] += sums
+
+    def compute_keyed_checksum(self, key: bytes) -> int:
+        return _compute_keyed_checksum(((part, self.get_sums(part)) for part in self._split_parts()), key)
+
+    def compute_export_checksum(self, exports: Sequence[Bytes], key: bytes) -> int:
+        """Return the keyed checksum that an empty sum would have after ``add_exports``."""
+        return _compute_keyed_checksum(self._unpack_exports(exports), key)
+
+    def _split_parts(self) -> list[Stripe]:
+        return Stripe(0, self.parameter_count).split_parts()
+
+    def _unpack_exports(self, exports: Sequence[Bytes]) -> Iterator[tuple[Stripe, NDArray[np.int32]]]:
+        parts = self._split_parts()
+        packed = [split_export(Stripe(0, self.parameter_count), export, parts) for export in exports]
+        return ((part, add_packed_sums(part, [item[index] for item in packed])) for index, part in enumerate(parts))
 
     def inject_error(self) -> None:
         """For the fault ``wrong_sum``. The error is too small for the result's check to notice."""

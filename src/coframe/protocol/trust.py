@@ -190,6 +190,10 @@ class TrustRoot:
         nodes = self.chain.key_set.message.nodes if self.chain else ()
         return nodes[node_index].region if node_index < len(nodes) else ""
 
+    def is_node_key(self, node_index: int, public_key: str) -> bool:
+        keys = self.chain.key_set.message.get_node_keys(node_index) if self.chain else None
+        return keys is not None and keys.signing_key == public_key
+
     def adopt_chain(self, chain: TrustChain | None) -> "TrustRoot":
         """Return the trust root with ``chain``, or this one if ``chain`` is not newer."""
         if chain is None or chain.trust_version <= self.trust_version:

@@ -90,6 +90,21 @@ def skip_cross_check() -> None:
     wrap_attribute(CrossCheck, "_is_attested", lambda *_: True)
 
 
+def adopt_first_region_result() -> None:
+    """Every node signs the result of node 0 in place of computing its own."""
+    from coframe.node.rounds.reducer import Plan
+    from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder, ResultReply
+
+    async def adopt_ending(original: Any, builder: Any, plan: Any) -> Any:
+        if builder._runtime.settings.node_index == 0:
+            return await original(builder, plan)
+        first_plan = Plan(plan.round_number, (0,), plan.key_version)
+        reply = await builder._reducer._control.call(0, RESULT_PATH, ResultReply, first_plan)
+        return reply.ending.remove_signatures(), True
+
+    wrap_attribute(ResultBuilder, "_compute_ending", adopt_ending)
+
+
 def count_deltas_twice_for_quorum() -> None:
     from coframe.node.rounds import result_builder
 

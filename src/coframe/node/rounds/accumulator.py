@@ -6,11 +6,11 @@ So it may take a delta that has passed the gates while its site still answers th
 
 import asyncio
 import os
-from collections.abc import Callable, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
@@ -39,10 +39,23 @@ def count_prefetched_payloads(payload_size: int) -> int:
     return min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size)
 
 
+def _list_contributions(submissions: Sequence[Submission]) -> dict[str, tuple[Commitment, Measurements]]:
+    return {
+        submission.participant: (submission.commitment.message, measurements)
+        for submission in submissions
+        if (measurements := submission.verdict.measurements) is not None
+    }
+
+
 def _lower_thread_priority() -> None:
     """On Linux this applies to the calling thread, and to those that it starts."""
     with suppress(OSError):
         os.nice(EVALUATOR_NICENESS)
+
+
+class ImportedSum(NamedTuple):
+    exports: Sequence[Bytes]  # Of the whole range of weights.
+    submissions: Sequence[Submission]  # The deltas in them.
 
 
 class SumThreads:
@@ -70,6 +83,8 @@ class Accumulator:
         self.partial_sum = partial_sum
         self.threads = threads
         self.clear_count = 0
+        # From the sites whose deltas the sum lacks. It may return a checked sum, which spares reading their payloads.
+        self.fetch_sum: Callable[[Set[str]], Awaitable[ImportedSum | None]] = lambda _: asyncio.sleep(0)
         self._blobs = blobs
         self._is_cross_checked = is_cross_checked
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
@@ -78,6 +93,7 @@ class Accumulator:
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
         self._is_damaged = False  # The sum differs from ``_contributions``, and takes nothing until it is cleared.
         self._is_sealed = False
+        self._is_paused = False
         self._is_released = False
 
     @property
@@ -145,8 +161,8 @@ class Accumulator:
         return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
 
     def _get_sum_for(self, commitment: Commitment) -> PartialSum | None:
-        is_closed = self._is_sealed or self._is_damaged or commitment.participant in self._contributions
-        return None if is_closed else self.partial_sum
+        is_closed = self._is_sealed or self._is_paused or self._is_damaged
+        return None if is_closed or commitment.participant in self._contributions else self.partial_sum
 
     async def _run_evaluation(
         self,
@@ -176,6 +192,7 @@ class Accumulator:
         """
         async with self._lock:
             if not self._is_sealed:
+                await self._import_sum(share)
                 await self._adjust_sum(share, scope)
 
     async def export_stripe(self, share: Sequence[Submission], stripe: Stripe) -> Bytes:
@@ -187,6 +204,7 @@ class Accumulator:
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
             try:
+                await self._import_sum(share)
                 await self._adjust_sum(share, set(self._contributions))
             except CoframeError:
                 # A delta to remove may have been refused for a lost payload. The next attempt will not read it.
@@ -194,6 +212,48 @@ class Accumulator:
                     await self._clear_sum()
                 raise
             return await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
+
+    async def read_snapshot(self, read: Callable[[PartialSum], T]) -> tuple[T, dict[str, Measurements]]:
+        """Run ``read`` on the sum as it is during the round. Also return the deltas that it holds."""
+        async with self._lock, self._pause_additions():
+            result = await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
+            return result, {site: measurements for site, (_, measurements) in self._contributions.items()}
+
+    async def create_copy(self) -> "Accumulator":
+        partial_sum = await asyncio.to_thread(self.context.create_partial_sum)
+        copy = Accumulator(self.context, partial_sum, self._blobs, self.threads, self._is_cross_checked)
+        async with self._lock, self._pause_additions():
+            await self._run_in_thread(self.threads.adders, partial(partial_sum.copy_from, self.partial_sum))
+            copy._contributions = dict(self._contributions)
+        return copy
+
+    @asynccontextmanager
+    async def _pause_additions(self) -> AsyncIterator[None]:
+        """No evaluation waits. One that starts meanwhile leaves its addition to a later ``adjust_sum``."""
+        self._is_paused = True
+        try:
+            await self._changes.wait_until(lambda: self.is_idle)
+            if self._is_damaged:
+                raise UnavailableError("the partial sum is damaged, and has not been rebuilt")
+            yield
+        finally:
+            self._is_paused = False
+
+    async def _import_sum(self, share: Sequence[Submission]) -> None:
+        missing_sites = {submission.participant for submission in share} - self._contributions.keys()
+        if self._is_damaged or (imported := await self.fetch_sum(missing_sites)) is None:
+            return
+        contributions = _list_contributions(imported.submissions)
+
+        def record_import(_: object) -> None:
+            self._contributions |= contributions
+            self._is_damaged = False
+
+        async with self._pause_additions():
+            await self._adjust_sum((), contributions.keys())
+            self._is_damaged = True
+            add = partial(self.partial_sum.add_exports, imported.exports)
+            await self._run_in_thread(self.threads.adders, add, record_import)
 
     async def clear_sum(self) -> None:
         async with self._lock:
@@ -211,11 +271,7 @@ class Accumulator:
 
     async def _adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         await self._changes.wait_until(lambda: scope.isdisjoint(self._running))
-        expected = {
-            submission.commitment.message.participant: (submission.commitment.message, measurements)
-            for submission in share
-            if (measurements := submission.verdict.measurements) is not None
-        }
+        expected = _list_contributions(share)
         # What an outvoted evaluation has added cannot be computed again, and so cannot be subtracted.
         if self._is_damaged or any(self._contributions.get(name, entry) != entry for name, entry in expected.items()):
             await self._clear_sum()

@@ -20,7 +20,7 @@ from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.control import ControlClient
 from coframe.node.detection.heartbeats import NodeProgress
-from coframe.node.http_buffers import build_reply
+from coframe.node.http_buffers import build_reply, send_buffer
 from coframe.node.keys.history_checker import require_endorsed_record
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.node.rounds.checking_regions import CheckerSelection
@@ -31,6 +31,7 @@ from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
+from coframe.node.rounds.sum_transfer import ChecksumRequest, ExportRequest, SumTransfer
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import count_node_cores
@@ -56,6 +57,7 @@ class ActiveRound:
     checkers: CheckerSelection
     cross_check: CrossCheck
     fills: FillSum
+    sum_transfer: SumTransfer
 
 
 def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
@@ -108,6 +110,17 @@ class RoundFollower:
         attestations = decode_message(await request.read(), Attestations)
         (await self.wait_for_round(attestations.round_number)).cross_check.receive_attestations(attestations)
         return build_reply(True)
+
+    async def handle_sum_checksum(self, request: web.Request) -> web.Response:
+        message = decode_message(await request.read(), ChecksumRequest)
+        return build_reply(
+            await (await self.wait_for_round(message.round_number)).sum_transfer.compute_checksum(message)
+        )
+
+    async def handle_sum_export(self, request: web.Request) -> web.StreamResponse:
+        message = decode_message(await request.read(), ExportRequest)
+        active = await self.wait_for_round(message.round_number)
+        return await send_buffer(request, await active.sum_transfer.export_sum(message))
 
     async def wait_for_round(self, round_number: int) -> ActiveRound:
         def is_active_or_ended() -> bool:
@@ -168,6 +181,7 @@ class RoundFollower:
             evaluator.run(),
             active.cross_check.run(),
             keeper.run(),
+            active.sum_transfer.poll_checksums(),
             active.fills.add_expected_terms(
                 active.table,
                 lambda: self._is_cross_checked() and self._peers.node_index in self.checkers.nodes,
@@ -216,4 +230,7 @@ class RoundFollower:
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
         fills = FillSum(context, self._blobs, roster)
-        return ActiveRound(record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills)
+        transfer = SumTransfer(self._keys, self._control, self._peers, self.checkers, table, accumulator)
+        return ActiveRound(
+            record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills, transfer
+        )

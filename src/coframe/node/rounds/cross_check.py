@@ -170,9 +170,7 @@ class CrossCheck:
         task.add_done_callback(self._tasks.discard)
 
     def _has_current_key(self, node_index: int, signed: Signed[VerdictDigest]) -> bool:
-        chain = self._keys.trust_root.chain
-        keys = chain.key_set.message.get_node_keys(node_index) if chain else None
-        return keys is not None and keys.signing_key == signed.signer
+        return self._keys.trust_root.is_node_key(node_index, signed.signer or "")
 
     def _is_in_other_region(self, node_index: int) -> bool:
         return self._checkers.get_region(node_index) != self._checkers.get_region(self._node_index)

@@ -41,6 +41,7 @@ from coframe.node.rounds.reducer import Reducer
 from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
+from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH
 from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
@@ -91,6 +92,8 @@ class CoreWorker:
         self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
+            SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
+            SUM_EXPORT_PATH: self._follower.handle_sum_export,
             RESULT_PATH: self._builder.handle_result,
             COPY_PATH: ResultCopier(runtime.blobs, self._follower).handle_copy,
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),

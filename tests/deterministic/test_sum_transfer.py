@@ -1,0 +1,77 @@
+"""A standby region takes over a round in which many deltas have been summed."""
+
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
+from coframe.protocol.encoding import FORMAT_VERSION
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.mutations import Edit, compile_edits
+from tests.deterministic.scenario import Behavior, Fault, Scenario
+from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
+from tests.deterministic.world import World
+
+HONEST_COUNT = 44
+BEHAVIORS = (Behavior.HONEST,) * HONEST_COUNT + (Behavior.FORGER,) * 4
+TRAINING_S = 12.0
+OUTAGE_S = 40.0
+
+
+def run_takeover(world: World, regions: str, verdict_count: int):
+    """Region a fails at a verdict. Return the report, the violation, and the standby's count of additions."""
+
+    def kill_region(event) -> None:
+        if event.name == "slot_decided" and next(counter) == verdict_count:
+            for index in range(regions.count("a")):
+                world.record_event("region_lost", node=index)
+
+    counter = count(1)
+    world.observers.append(kill_region)
+    faults = tuple(
+        Fault("kill_node", "region_lost", index, 0.0, OUTAGE_S, 0, False) for index in range(regions.count("a"))
+    )
+    policy = replace(POLICY, deadline_ms=60_000, challenge_timeout_ms=30_000)
+    scenario = Scenario("", len(regions), 1, FORMAT_VERSION, policy, BEHAVIORS, faults, TRAINING_S, regions=(*regions,))
+    report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
+    standby = f"node{len(regions) - 1}/core"
+    return report, violation, sum(event.name == "delta_added" and event.process == standby for event in world.trace)
+
+
+def get_first_times(world: World) -> dict[str, float]:
+    return {event.name: event.time_s for event in reversed(world.trace)}
+
+
+@pytest.mark.parametrize("regions", ["abc", "aabbc"])
+@pytest.mark.parametrize("verdict_count", [40, len(BEHAVIORS)])
+def test_standby_imports_the_sum_instead_of_reading_the_payloads(regions, verdict_count):
+    world = World(0, len(regions))
+    report, violation, added_count = run_takeover(world, regions, verdict_count)
+    assert violation is None
+    assert sum(submission.is_accepted for submission in report.submissions) == HONEST_COUNT
+    times = get_first_times(world)
+    assert times["sum_imported"] < times["state_ended"] < times["fault_started"] + OUTAGE_S
+    assert added_count <= len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
+
+
+def create_world_with_wrong_survivor() -> World:
+    world = World(0, 3)
+    world.nodes[1].wrong_sum = True
+    return world
+
+
+def test_wrong_sum_of_the_survivor_is_not_imported():
+    world = create_world_with_wrong_survivor()
+    report, violation, _ = run_takeover(world, "abc", 40)
+    assert violation is None
+    assert report.revision is not None
+    times = get_first_times(world)
+    assert times["sum_not_imported"] < times["fault_ended"] < times["state_ended"]
+
+
+def test_wrong_sum_of_the_survivor_is_published_without_the_comparison():
+    edit = Edit(SumTransfer, "_fetch_checked_sum", {"!= expected.checksum": "is None"})
+    with replace_attributes(compile_edits([edit])):
+        _, violation, _ = run_takeover(create_world_with_wrong_survivor(), "abc", 40)
+    assert violation.kind == "promise 3"
