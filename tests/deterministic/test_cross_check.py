@@ -16,7 +16,7 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Verdict, select_accepted
 from coframe.protocol.signatures import merge_signatures
 from tests.deterministic.checker import Checker
-from tests.deterministic.evaluation import decode_delta
+from tests.deterministic.evaluation import SimulatedContext, decode_delta
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.mutations import Edit, compile_edits
@@ -188,3 +188,16 @@ def test_verdict_that_one_region_wrote_is_used_only_if_the_others_compute_it_too
     assert violation is None
     assert (report is not None) == is_right
     assert any(event.name == "verdict_not_verified" for event in trace) != is_right
+
+
+def test_only_the_last_deltas_are_gated_before_their_answers(monkeypatch):
+    evaluate_gates, gated_sites = SimulatedContext.evaluate_gates, []
+
+    def record_site(context, commitment, *arguments):
+        gated_sites.append(commitment.participant)
+        return evaluate_gates(context, commitment, *arguments)
+
+    monkeypatch.setattr(SimulatedContext, "evaluate_gates", record_site)
+    report, trace, violation = run_regions(0, "abc", training_s=60)
+    require_right_round(report, violation)
+    assert gated_sites == [[event.fields["site"] for event in trace if event.name == "slot_saved"][-1]] * 2

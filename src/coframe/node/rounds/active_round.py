@@ -164,6 +164,10 @@ class RoundFollower:
         self._changes.notify()
         self._notify()
         active = self.active
+
+        def is_near_deadline() -> bool:
+            return active.clock.get_time() + FAILOVER_S >= active.record.deadline_ms / 1000
+
         evaluator = Evaluator(
             self._blobs,
             self._peers,
@@ -171,6 +175,7 @@ class RoundFollower:
             active.table,
             active.accumulator,
             active.cross_check,
+            is_near_deadline,
             lambda: 1000 * active.clock.get_time() >= active.timer.budget.audit_cutoff_ms,
         )
         keeper = ShareKeeper(self._peers.node_index, self.checkers, active.table, active.accumulator)
@@ -185,7 +190,7 @@ class RoundFollower:
             active.fills.add_expected_terms(
                 active.table,
                 lambda: self._is_cross_checked() and self._peers.node_index in self.checkers.nodes,
-                lambda: active.clock.get_time() + FAILOVER_S >= active.record.deadline_ms / 1000,
+                is_near_deadline,
             ),
             self._report_progress(active, evaluator),
         )

@@ -1,7 +1,7 @@
 """Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
-A thread without a fully answered delta runs the gates on one that its site is still answering for, which leaves only
-the audit.
+Near the round's close, a thread without a fully answered delta runs the gates on one that its site is still answering
+for, which leaves only the audit. Earlier that would shorten nothing, and the two parts each decode the payload.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from msgspec import UNSET
 
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.tasks import Notifier, run_until_first, start_task
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.node.rounds.accumulator import PREFETCH_BYTES, Accumulator, count_prefetched_payloads
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.cross_check import RETRY_DELAY_S, CrossCheck
@@ -52,6 +52,7 @@ class Evaluator:
         table: SlotTable,
         accumulator: Accumulator,
         cross_check: CrossCheck,
+        is_near_deadline: Callable[[], bool],
         is_past_cutoff: Callable[[], bool],
     ) -> None:
         self._blobs = blobs
@@ -60,6 +61,8 @@ class Evaluator:
         self._table = table
         self._accumulator = accumulator
         self._cross_check = cross_check
+        self._is_near_deadline = is_near_deadline
+        self._is_near_close = False
         self._is_past_cutoff = is_past_cutoff
         self._threads = asyncio.Semaphore(accumulator.threads.evaluator_count)
         self._queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
@@ -77,7 +80,9 @@ class Evaluator:
 
     async def run(self) -> None:
         """``ChangedInputError`` ends the core worker, whose restart loads the round's inputs again."""
-        await run_until_first(self._follow_selection(), self._watch_overdue_slots(), self._evaluate_queue())
+        await run_until_first(
+            self._follow_selection(), self._wait_for_close(), self._watch_overdue_slots(), self._evaluate_queue()
+        )
 
     def list_failed_participants(self) -> tuple[str, ...]:
         return tuple(participant for participant in self._failures if participant in self._table.pending)
@@ -92,7 +97,8 @@ class Evaluator:
         if not self._cross_check.needs_evaluation(participant):
             return False
         if not slot.is_answered:
-            return slot.is_pending and participant not in self._gate_verdicts and self._is_in_share(slot)
+            is_ungated = slot.is_pending and participant not in self._gate_verdicts
+            return self._is_near_close and is_ungated and self._is_in_share(slot)
         return participant in self._requested or self._is_in_share(slot)
 
     def _queue_slot(self, participant: str, is_urgent: bool = False) -> None:
@@ -125,12 +131,22 @@ class Evaluator:
         for blob in (slot.commitment.message.payload, *slot.answers):
             await self._blobs.release(blob)
 
+    def _queue_pending_slots(self) -> None:
+        for participant, slot in self._table.slots.items():
+            if slot.is_pending:
+                self._queue_slot(participant)
+
     async def _follow_selection(self) -> None:
         while True:
-            for participant, slot in self._table.slots.items():
-                if slot.is_pending:
-                    self._queue_slot(participant)
             await self._checkers.wait_for_other_nodes()
+            self._queue_pending_slots()
+
+    async def _wait_for_close(self) -> None:
+        while not (self._table.is_fully_saved or self._is_near_deadline()):
+            await self._changes.wait_until(lambda: self._table.is_fully_saved, REPORT_LIFETIME_S)
+        self._is_near_close = True
+        self._queue_pending_slots()
+        await asyncio.Event().wait()
 
     async def _watch_overdue_slots(self) -> None:
         while True:
@@ -202,7 +218,6 @@ class Evaluator:
         try:
             payload = await self._blobs.get(commitment.payload)
             async with self._threads:
-                # One evaluation decodes the payload once, and two parts decode it twice.
                 if not self._table.slots[participant].is_answered and self._is_needed(participant):
                     verdict = await self._accumulator.evaluate_gates(commitment, payload, self._choose_thread_count())
                     self._gate_verdicts[participant] = verdict
@@ -211,8 +226,8 @@ class Evaluator:
         except Exception as error:  # The whole evaluation follows, and counts its own failures.
             logger.info("gates_postponed", participant=participant, error=repr(error))
             return
-        slot, is_small = self._table.slots[participant], len(self._gated_payloads) * len(payload) < PREFETCH_BYTES
-        if slot.is_pending and (slot.is_answered or (is_small and len(payload) < PREFETCH_BYTES)):
+        slot, has_room = self._table.slots[participant], (len(self._gated_payloads) + 1) * len(payload) < PREFETCH_BYTES
+        if slot.is_pending and (slot.is_answered or has_room):
             self._gated_payloads[participant] = payload
 
     async def _evaluate_slot(self, participant: str) -> None:
