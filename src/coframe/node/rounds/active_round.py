@@ -225,8 +225,7 @@ class RoundFollower:
 
         def record_slot(slot: Slot) -> None:
             timer.record_slot(slot, clock.get_time())
-            if slot.is_saved:
-                self.checkers.hold_selection(round_number)
+            self.checkers.record_verdict_count(round_number, table.decided_count)
             if slot.is_pending:
                 clock.record_stored_submission()
 

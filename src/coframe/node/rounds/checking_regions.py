@@ -24,6 +24,7 @@ from coframe.protocol.wrong_results import WrongResult
 from coframe.storage.metadata import MetadataStore
 
 MAX_REPORT_ATTEMPT_COUNT = 16
+MIN_HELD_VERDICT_COUNT = 4  # Before that a change moves little work, and a node that has started late can still join.
 
 RegionNodes = dict[str, tuple[int, ...]]
 
@@ -75,7 +76,7 @@ def select_evaluator(slot: Slot, node_indices: Sequence[int]) -> int:
 class CheckerSelection:
     """One node's current selection.
 
-    Once a round has a saved delta, each node starts from the selection that most nodes have. So a node that returns
+    Once a round has a few verdicts, each node starts from the selection that most nodes have. So a node that returns
     with an old one changes nothing, and a region that was replaced stays out until the round ends.
     """
 
@@ -111,9 +112,9 @@ class CheckerSelection:
         """Return what this node's heartbeat tells the others to follow."""
         return self._held[1] if self._held[0] == round_number else ()
 
-    def hold_selection(self, round_number: int) -> None:
-        """The round has a saved delta."""
-        self._started_round_number = round_number
+    def record_verdict_count(self, round_number: int, verdict_count: int) -> None:
+        if verdict_count >= MIN_HELD_VERDICT_COUNT:
+            self._started_round_number = round_number
 
     def report_wrong_result(self, result: WrongResult) -> None:
         """Store ``result`` in the background, also after its round has ended."""
