@@ -5,6 +5,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.aggregation import review as review_module
 from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements
 from coframe.aggregation.sketches import SKETCH_RMS
 from coframe.formats.version5 import VERSION_5_COMBINING as RULES
@@ -134,3 +135,23 @@ def test_ten_honest_sites_keep_their_reputation_as_the_pool_converges():
     federation, sites = Federation(create_definition(5), 1, 1), [create_site(seed) for seed in range(10)]
     verdicts = [verdict for _ in range(10) for verdict in federation.run_round(sites).verdicts]
     assert np.mean([verdict.measurements.reputation for verdict in verdicts]) > 0.95 * FULL_WEIGHT
+
+
+def test_agreements_with_a_sample_of_many_sites_are_close_to_those_with_all(monkeypatch):
+    common, site_count = draw_direction("common"), 3 * review_module.MAX_COMPARED_COUNT
+    signs = np.where(np.arange(site_count) < site_count // 3, -1, 1)  # The hostile third comes first by name.
+    verdicts = {
+        f"site-{index:04}": Verdict(
+            None, Measurements(0, 0, 1000, Q16_ONE), encode_sketch(sign * common + draw_direction(str(index)))
+        )
+        for index, sign in enumerate(signs)
+    }
+
+    def compute_agreements():
+        comparisons = RULES.review_deltas(LIMITS, GateHistory(), verdicts).comparisons
+        return np.array([item.agreement for item in comparisons.values()]) / Q16_ONE
+
+    sampled = compute_agreements()
+    monkeypatch.setattr(review_module, "MAX_COMPARED_COUNT", site_count)
+    assert 0 < np.abs(sampled - compute_agreements()).max() < 0.02
+    assert np.array_equal(np.sign(sampled), signs)

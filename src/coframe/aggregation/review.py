@@ -21,7 +21,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines, stack_sketches
-from coframe.protocol.encoding import MAX_INTEGER
+from coframe.protocol.encoding import MAX_INTEGER, derive_bytes
 from coframe.protocol.gate_config import (
     Q16_ONE,
     SKETCH_LENGTH,
@@ -39,6 +39,7 @@ from coframe.protocol.organizations import group_by_organization
 from coframe.protocol.rounds import Verdict
 
 MIN_COMPARED_COUNT = 3
+MAX_COMPARED_COUNT = 512  # Organizations. The median of this many cosines has an error far below each margin.
 MIN_WEIGHTED_COUNT = 8  # The medians of fewer deltas vary too much to lower a weight.
 # Q16. A site with little data has a low agreement, so this margin is added before two are divided.
 AGREEMENT_MARGIN = Q16_ONE * 5 // 32
@@ -81,6 +82,12 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
     )
 
 
+def _sample_groups(groups: Sequence[Sequence[int]], sketches: Sequence[bytes]) -> Sequence[Sequence[int]]:
+    """No site can predict the sample, because each sketch depends on the round's secret."""
+    ranks = np.frombuffer(derive_bytes("review sample", *sketches, length=8 * len(groups)), "<u8")
+    return [groups[index] for index in np.argsort(ranks, kind="stable")[:MAX_COMPARED_COUNT].tolist()]
+
+
 def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[str, Verdict]) -> RoundReview:
     accepted = _select_accepted(verdicts)
     groups = group_by_organization([measured for measured, _ in accepted.values()])
@@ -89,12 +96,14 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
     measurements, sketches = zip(*accepted.values(), strict=True)
     rows, clip_norm = stack_sketches(sketches)[:, :SKETCH_LENGTH], min(limits.clip_norm, history.median_norm)
     references = [group[0] for group in groups]
-    own_columns = {index: column for column, group in enumerate(groups) for index in group}
-    cosines, median_index, reference_rows = [], (len(groups) - 2) // 2, rows[references]
+    compared = _sample_groups(groups, sketches)
+    own_columns = {index: column for column, group in enumerate(compared) for index in group}
+    cosines, median_index, compared_rows = [], (len(compared) - 2) // 2, rows[[group[0] for group in compared]]
     for start in range(0, len(rows), ROWS_PER_BLOCK):
-        block = compute_cosines(rows[start : start + ROWS_PER_BLOCK], reference_rows)
-        for offset, row in enumerate(block):
-            row[own_columns[start + offset]] = row.max()  # The median omits the largest cosine.
+        block = compute_cosines(rows[start : start + ROWS_PER_BLOCK], compared_rows)
+        for index, row in enumerate(block, start):
+            if index in own_columns:
+                row[own_columns[index]] = row.max()  # The median omits the largest cosine.
         cosines += np.partition(block, median_index, axis=1)[:, median_index].tolist()
     comparisons = {
         site: Comparison(agreement=cosine * min(measured.norm, clip_norm) // clip_norm)
