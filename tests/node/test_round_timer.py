@@ -14,7 +14,9 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.members import Affiliation
+from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.round_budget import fit_round_budget
 from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import SigningKey
 
@@ -32,8 +34,8 @@ PINNED = create_slot("slow")
 SAVED = replace(PINNED, node_index=0)
 
 
-def create_config(policy):
-    return SimpleNamespace(rounds=policy)
+def create_config(policy, model=MODEL_PRESETS["small"]):
+    return SimpleNamespace(rounds=policy, model=model)
 
 
 def create_timer(config):
@@ -93,6 +95,21 @@ def test_budget_fills_the_interval_and_lengthens_no_setting(config):
     assert 0 < budget.challenge_timeout_ms <= policy.challenge_timeout_ms
     assert budget.allowance_ms >= budget.publication_ms > 0
     assert compute_round_budget(create_config(fit_round_policy(config))) == budget
+
+
+@seeded
+@given(policies, st.integers(0, 2 * 10**9))
+def test_budget_of_any_model_fills_the_interval(policy, weight_count):
+    budget = fit_round_budget(policy, weight_count)
+    assert policy.interval_ms in (0, budget.total_ms)
+    assert budget.deadline_ms > 0
+    assert budget.allowance_ms >= budget.publication_ms >= fit_round_budget(policy).publication_ms
+
+
+def test_only_a_large_model_lengthens_the_default_publication():
+    policy = RoundPolicy(10)
+    assert compute_round_budget(create_config(policy, MODEL_PRESETS["full"])).publication_ms == 15_000
+    assert fit_round_budget(policy, 300 * 10**6).publication_ms == 33_600
 
 
 def test_default_interval_keeps_the_default_deadline():

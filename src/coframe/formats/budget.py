@@ -2,12 +2,13 @@
 
 from msgspec.structs import replace
 
+from coframe.model.layout import get_parameter_count
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.round_budget import RoundBudget, fit_round_budget
 
 
 def compute_round_budget(config: PoolConfig) -> RoundBudget:
-    return fit_round_budget(config.rounds)
+    return fit_round_budget(config.rounds, get_parameter_count(config.model))
 
 
 def fit_round_policy(config: PoolConfig) -> RoundPolicy:

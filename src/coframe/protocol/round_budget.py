@@ -7,8 +7,11 @@ from typing import NamedTuple
 
 from coframe.protocol.pool_config import RoundPolicy
 
-MAX_RESERVE_MS = 30_000  # For the allowance and publication, half each.
-RESERVE_DIVISOR = 5  # The reserve is at most the interval divided by this.
+MAX_RESERVE_MS = 30_000  # For the allowance and publication, half each, unless the model needs more.
+RESERVE_DIVISOR = 5  # The reserve is at most the interval divided by this, or twice that for a large model.
+# For each million weights: 12 ms to send the update at 200 Mbit/s, and 100 ms to compute, check and
+# store the revision. That is about 5 times the measured CPU time, so that a third region can repeat the work.
+PUBLICATION_MS_PER_MILLION_WEIGHTS = 112
 MIN_AUDIT_DIVISOR = 5  # The audit is not shortened below the interval divided by this.
 
 
@@ -35,13 +38,16 @@ class RoundBudget(NamedTuple):
         return self.audit_cutoff_ms + self.publication_ms
 
 
-def fit_round_budget(policy: RoundPolicy) -> RoundBudget:
+def fit_round_budget(policy: RoundPolicy, weight_count: int = 0) -> RoundBudget:
     """Fit ``policy`` to its interval: shorten the extension, then the challenge timeout, then the deadline."""
     interval_ms, deadline_ms = policy.interval_ms, policy.deadline_ms
     extension_ms, timeout_ms = policy.extension_ms, policy.challenge_timeout_ms
+    model_ms = weight_count * PUBLICATION_MS_PER_MILLION_WEIGHTS // 10**6
     if interval_ms == 0:
-        return RoundBudget(deadline_ms, extension_ms, timeout_ms, MAX_RESERVE_MS // 2, MAX_RESERVE_MS // 2)
-    reserve_ms = min(MAX_RESERVE_MS, interval_ms // RESERVE_DIVISOR)
+        publication_ms = max(MAX_RESERVE_MS // 2, model_ms)
+        return RoundBudget(deadline_ms, extension_ms, timeout_ms, publication_ms, publication_ms)
+    share_ms = interval_ms // RESERVE_DIVISOR
+    reserve_ms = max(min(MAX_RESERVE_MS, share_ms), 2 * min(model_ms, share_ms))
     available_ms, min_timeout_ms = interval_ms - reserve_ms, interval_ms // MIN_AUDIT_DIVISOR
     extension_ms = min(extension_ms, max(0, available_ms - deadline_ms - timeout_ms))
     timeout_ms = min(timeout_ms, max(min_timeout_ms, available_ms - deadline_ms - extension_ms))

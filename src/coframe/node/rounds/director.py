@@ -110,7 +110,9 @@ class ResultDirector:
 
     def _is_overdue(self, region: str) -> bool:
         timeout_s = min(self._max_wait_s, LAG_FACTOR * (self._first_vote_at - self._started_at)) + MIN_LAG_S
-        return time.monotonic() > self._asked_at.get(region, math.inf) + timeout_s
+        view, node_indices = self._peers.get_health_view(), self._checkers.ranked_regions[region]
+        link_s = view.estimate_link_time_s(node_indices[0], 0)
+        return time.monotonic() - link_s > self._asked_at.get(region, math.inf) + timeout_s
 
     def _ask_regions(self) -> None:
         """Ask one more region for each that is lost, fails, is overdue or differs."""
