@@ -41,7 +41,9 @@ async def test_blocked_file_operation_is_reported_until_it_returns(monkeypatch):
 
 def test_node_votes_only_against_itself_for_a_hung_volume():
     votes = []
-    peers = SimpleNamespace(node_index=1, record_lag=votes.append, record_evidence=lambda *_: None)
+    peers = SimpleNamespace(
+        node_index=1, record_lag=votes.append, record_evidence=lambda *_: None, record_activity=lambda: None
+    )
     worker = SimpleNamespace(_queues=UploadQueues(), peers=peers, _follower=SimpleNamespace(active=None))
     for node_index, is_hung in ((0, True), (1, False), (1, True)):
         CoreWorker._record_report(worker, WorkerReport(node_index, 0, {}, 0, True, is_volume_hung=is_hung))

@@ -21,7 +21,7 @@ async def test_failed_transfer_is_repeated_during_one_stall(tmp_path, monkeypatc
         if len(attempts) <= failure_count:
             raise UnavailableError("the target did not catch up")
 
-    async def wait_for_change(_timeout_s):
+    async def wait_for_change():
         has_stopped_trying.set()
         await asyncio.Event().wait()
 
@@ -32,7 +32,7 @@ async def test_failed_transfer_is_repeated_during_one_stall(tmp_path, monkeypatc
     peers = SimpleNamespace(
         node_index=0,
         majority=2,
-        changes=SimpleNamespace(wait_for_change=wait_for_change),
+        wait_for_change=wait_for_change,
         get_working_nodes=heartbeats.copy,
         get_answering_nodes=heartbeats.copy,
         get_slow_nodes=set,

@@ -77,6 +77,7 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
     """None is a node of release 0.2.0. ``expected`` has the retention that deletes, and the presumed one."""
     records = {}
     metadata = SimpleNamespace(
+        read_change_token=AsyncMock(side_effect=object),
         get=AsyncMock(side_effect=records.get),
         get_prefix=AsyncMock(
             side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
@@ -143,6 +144,7 @@ async def fetch_first_progress(archive_urls, is_space_requested: bool):
     """Return the progress of node 0, after each node has published its archive."""
     records = {}
     metadata = SimpleNamespace(
+        read_change_token=AsyncMock(side_effect=object),
         get=AsyncMock(side_effect=records.get),
         get_prefix=AsyncMock(
             side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}

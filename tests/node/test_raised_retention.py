@@ -16,6 +16,7 @@ HAS_NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.
 async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, retention_round_count):
     records = {f"{RETENTION_PREFIX}0": b"2"} if release == "0.3.0" else {}
     metadata = SimpleNamespace(
+        read_change_token=AsyncMock(side_effect=object),
         get=AsyncMock(side_effect=records.get),
         get_prefix=AsyncMock(
             side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}

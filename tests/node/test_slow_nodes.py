@@ -12,6 +12,7 @@ from coframe.node.detection import detector
 from coframe.node.detection.heartbeats import Heartbeat
 from coframe.node.rounds import peers
 from coframe.node.settings import read_settings
+from coframe.node.state import round_view
 from coframe.node.transfers import CORE_WORKER_INDEX, WORKER_REPORT_PATH, UploadQueues, WorkerReport
 from coframe.protocol.rounds import Verdict
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
@@ -179,3 +180,23 @@ def test_node_that_is_lost_twice_in_a_short_time_stays_suspected(second_loss_s, 
         for reply in (Heartbeat(True, False, True), None, Heartbeat(True, False, True)):
             failures.record_reply(2, reply, now, now)
     assert failures.list_suspected_nodes(second_loss_s + 1, can_write=True) == expected
+
+
+def test_quiet_worker_is_silent_only_after_its_announced_pause():
+    queues = UploadQueues()
+    queues.record_report(WorkerReport(0, 0, {}, 0, False, pause_ms=750), now=0)
+    assert [queues.has_api_worker(0, now) for now in (2.7, 2.8)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("phase", "age_s", "expected"),
+    [("ended", 5, False), ("ended", 11, True), ("open", 11, True), ("open", 45, False), ("closed", 11, False)],
+)
+def test_node_is_quiet_only_in_a_stable_state_far_from_the_deadline(monkeypatch, phase, age_s, expected):
+    clock = SimpleNamespace(now_s=0)
+    monkeypatch.setattr(round_view, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    monkeypatch.setattr(round_view, "get_unix_time_ms", lambda: 1000 * clock.now_s)
+    state = SimpleNamespace(phase=phase, round_number=1, opened_at_ms=0, record=SimpleNamespace(deadline_ms=100_000))
+    view = round_view.RoundView(None, state)
+    clock.now_s = view._contact_at = age_s
+    assert view.is_quiet == expected

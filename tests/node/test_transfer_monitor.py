@@ -16,7 +16,7 @@ from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.health import PeerHealth
 
-VIEW = SimpleNamespace(is_stalled=False, state=SimpleNamespace(round_number=1))
+VIEW = SimpleNamespace(is_stalled=False, is_quiet=False, state=SimpleNamespace(round_number=1))
 
 
 class RecordingControl:

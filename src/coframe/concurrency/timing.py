@@ -15,3 +15,5 @@ SLOW_SCORE_S = 0.75 * FAILURE_TIMEOUT_S  # A node is suspected once it has lagge
 SLOW_NODE_EXPIRY_S = (
     15 * FAILURE_TIMEOUT_S
 )  # A node that lagged in a reduction, or flapped, gets no work for this long.
+QUIET_AFTER_S = 5 * FAILURE_TIMEOUT_S  # Without a change or a transfer for this long, a node is quiet.
+QUIET_PAUSE_S = 3 * HEARTBEAT_INTERVAL_S  # A quiet node waits this much longer between heartbeats and reports.

@@ -33,6 +33,7 @@ class WorkerReport(Message, frozen=True):
     is_volume_hung: bool = False  # A file operation of the worker's blob store does not return. Implies ``has_failed``.
     suspected_nodes: tuple[Count, ...] = ()  # Evidence for the failure detector of the worker's node, like the rates.
     rates_bytes_per_s: dict[Count, Count] = msgspec.field(default_factory=dict)
+    pause_ms: Count = 0  # The worker is quiet, and its next report is due this much later than usual.
 
 
 class ReportSender:
@@ -69,7 +70,7 @@ class UploadQueues:
 
     def record_report(self, report: WorkerReport, now: float) -> None:
         if report.worker_index != CORE_WORKER_INDEX:
-            self._counts[report.node_index, report.worker_index] = now, report.waiter_count
+            self._counts[report.node_index, report.worker_index] = now + report.pause_ms / 1000, report.waiter_count
         key = report.node_index, report.worker_index
         if self._runs.setdefault(key, (report.run_id, -math.inf))[0] != report.run_id:
             self._runs[key] = report.run_id, now

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import structlog
 from aiohttp import web
 
-from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, QUIET_PAUSE_S
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.interim_replies import InterimReplies
 from coframe.node.api.request_waits import REQUEST_WAITS, IntervalUnion, RequestWaits
@@ -128,6 +128,7 @@ class TransferMonitor:
 
     async def run(self, view: RoundView, count_payloads: Callable[[], int]) -> None:
         node_index, hang_detector = self._settings.node_index, _HangDetector()
+        active_at = reported_at = time.monotonic()
         while True:
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
@@ -136,6 +137,11 @@ class TransferMonitor:
             self._has_failed |= is_volume_hung
             # The node's core worker takes silence for a stall, so it also gets the reports of an idle worker.
             is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
+            active_at = now if is_active or self._health.unreported_suspicions else active_at
+            pause_s = QUIET_PAUSE_S if now - active_at > QUIET_AFTER_S and view.is_quiet else 0
+            if pause_s and now - reported_at <= pause_s:
+                continue
+            reported_at = now
             for site in self._active_sites.values():
                 for transfer in site.transfers:
                     # This process was saturated or paused for as long as its timer was late.
@@ -154,6 +160,7 @@ class TransferMonitor:
                 is_volume_hung=is_volume_hung,
                 suspected_nodes=tuple(self._health.unreported_suspicions),
                 rates_bytes_per_s=self._health.take_rates(),
+                pause_ms=round(1000 * pause_s),
             )
             self._has_failed = False
             self._sender.send_report(report, range(self._settings.node_count) if is_active else [node_index])

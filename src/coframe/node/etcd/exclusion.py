@@ -24,7 +24,7 @@ from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.checksums import ChecksumStore
 from coframe.storage.metadata.etcd import EtcdStore
-from coframe.storage.metadata.gateway import EtcdGateway
+from coframe.storage.metadata.gateway import EtcdGateway, Reply
 
 # A silent member may be paused or cut off, and resumes faster than it rejoins. One that has exited never resumes.
 SILENCE_TIMEOUT_S = MAX_STALL_S
@@ -35,10 +35,11 @@ log = structlog.get_logger()
 
 
 async def fetch_voter_view(
-    gateway: EtcdGateway, epoch: int, previous: tuple[VoterView, int] | None
+    gateway: EtcdGateway, epoch: int, status: Reply | None, previous: tuple[VoterView, int] | None
 ) -> tuple[VoterView, int]:
     """Return the voters that this member has applied, and a Raft index up to which it had applied all entries."""
-    applied_index = int((await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S))["raftAppliedIndex"])
+    status = status or await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+    applied_index = int(status["raftAppliedIndex"])
     if previous is not None and previous[1] == applied_index:
         return previous
     members = (await gateway.call_once("cluster/member/list", {}, PROBE_TIMEOUT_S))["members"]

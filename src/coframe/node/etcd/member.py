@@ -40,7 +40,8 @@ from coframe.node.etcd.quorum import (
     PROBE_TIMEOUT_S,
     fetch_revision,
     get_read_timeout_s,
-    probe_member,
+    probe_status,
+    shows_leadership,
     wait_for_quorum,
 )
 from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
@@ -395,12 +396,13 @@ class EtcdMember:
         timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
         observed = None
         while True:
-            has_quorum, is_leader = await probe_member(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
+            status = await probe_status(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
+            has_quorum, is_leader = status is not None, status is not None and shows_leadership(status)
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             with suppress(UnavailableError):
-                observed = await fetch_voter_view(self._gateway, self._epoch, observed)
+                observed = await fetch_voter_view(self._gateway, self._epoch, status, observed)
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
                 self._on_caught_up()

@@ -1,10 +1,11 @@
 """Probes whether an etcd member is part of a working cluster."""
 
 import asyncio
+from contextlib import suppress
 
 from coframe.node.detection.round_trips import MAX_ROUND_TRIP_S
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.metadata.gateway import EtcdGateway
+from coframe.storage.metadata.gateway import EtcdGateway, Reply
 
 POLL_INTERVAL_S = 0.05
 IDLE_POLL_INTERVAL_S = 0.5
@@ -18,19 +19,28 @@ def get_read_timeout_s(round_trip_s: float, local_timeout_s: float = PROBE_TIMEO
     return local_timeout_s + READ_ROUND_TRIP_COUNT * round_trip_s
 
 
-async def is_member_leader(gateway: EtcdGateway, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
+def shows_leadership(status: Reply) -> bool:
+    """``status`` is a reply to ``maintenance/status``."""
+    return bool(status.get("leader") == status["header"]["member_id"])
+
+
+async def is_member_leader(gateway: EtcdGateway) -> bool:
     """Ask only the member itself. Raises ``UnavailableError`` if it knows no leader."""
-    reply = await gateway.call_once("maintenance/status", {}, timeout_s)
-    return bool(reply.get("leader") == reply["header"]["member_id"])
+    return shows_leadership(await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S))
+
+
+async def probe_status(gateway: EtcdGateway, timeout_s: float) -> Reply | None:
+    """Return the member's status if a linearizable read succeeds, which etcd refuses on a learner."""
+    with suppress(UnavailableError):
+        await gateway.call_once("kv/range", PROBE_REQUEST, timeout_s)
+        return await gateway.call_once("maintenance/status", {}, timeout_s)
+    return None
 
 
 async def probe_member(gateway: EtcdGateway, timeout_s: float = PROBE_TIMEOUT_S) -> tuple[bool, bool]:
-    """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether the member leads."""
-    try:
-        await gateway.call_once("kv/range", PROBE_REQUEST, timeout_s)
-        return True, await is_member_leader(gateway, timeout_s)
-    except UnavailableError:
-        return False, False
+    """Return whether the member has a quorum, and whether it leads."""
+    status = await probe_status(gateway, timeout_s)
+    return status is not None, status is not None and shows_leadership(status)
 
 
 async def fetch_revision(gateway: EtcdGateway) -> int:

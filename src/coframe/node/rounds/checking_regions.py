@@ -13,7 +13,7 @@ import structlog
 from xxhash import xxh3_64_intdigest
 
 from coframe.concurrency.tasks import Notifier, run_until_first, start_task
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds.peers import Peers
 from coframe.node.state.ledger import Slot
@@ -142,7 +142,7 @@ class CheckerSelection:
     async def _follow_peers(self) -> None:
         while True:
             self._update_selection()
-            await self._peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            await self._peers.wait_for_change()
 
     def _get_fitness(self, node_index: int, is_working: bool) -> Fitness:
         if (result := self._wrong_results.get(node_index)) and result.is_recent(self._view.state.round_number):

@@ -12,6 +12,7 @@ from statistics import fmean
 import structlog
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S
+from coframe.node.etcd.quorum import is_member_leader
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import Peers
@@ -73,7 +74,7 @@ async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
         if not (is_slow or (is_stalled and remaining_attempt_count > 0)) or not (
             targets := [index for index in others if index in working] or list(others)
         ):
-            await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            await peers.wait_for_change()
             continue
         # etcd refuses writes during a transfer, which fails unless the target catches up within an election timeout.
         view, targets = peers.get_health_view(), [index for index in targets if not others[index].is_stalled] or targets
@@ -98,8 +99,7 @@ async def _resign_to_node(runtime: NodeRuntime, view: HealthView, target_index: 
 
 
 async def _transfer_leadership(gateway: EtcdGateway, peer_url: str, timeout_s: float) -> None:
-    status = await gateway.call_once("maintenance/status", {})
-    if status.get("leader") != status["header"]["member_id"]:
+    if not await is_member_leader(gateway):
         return
     for member in await list_members(gateway):
         if member.peer_url == peer_url and not member.is_learner:

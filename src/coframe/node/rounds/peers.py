@@ -12,7 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
-from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
+from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, QUIET_AFTER_S, QUIET_PAUSE_S
 from coframe.node.control import ControlClient
 from coframe.node.detection.detector import FailureDetector, select_excluded_nodes
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH, HEARTBEAT_TIMEOUT_S, Heartbeat, NodeProgress
@@ -64,6 +64,8 @@ class Peers:
         self._has_certified_key = has_certified_key
         self._list_regions = list_regions
         self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
+        self._active_at = time.monotonic()
+        self._activity = Notifier()
         self._overdue_at: dict[int, float] = {}  # When each node's next reply is late.
         self._unseen_rounds: dict[int, tuple[int, float]] = {}  # By peer: a round number, and a time before it opened.
 
@@ -78,6 +80,18 @@ class Peers:
     def is_full(self) -> bool:
         """Whether full disks explain a false ``has_capacity``. It is also false while the nodes start or are down."""
         return self._lacks_capacity_since is not None and time.monotonic() - self._lacks_capacity_since > FAILOVER_S
+
+    def record_activity(self) -> None:
+        """A site is sending, or a node's heartbeat has changed or failed. It ends a quiet period at once."""
+        self._active_at = time.monotonic()
+        self._activity.notify()
+
+    def _get_pause_s(self) -> float:
+        return QUIET_PAUSE_S if time.monotonic() - self._active_at > QUIET_AFTER_S and self._view.is_quiet else 0
+
+    async def wait_for_change(self) -> None:
+        """Return after a change, or when the passing time may have changed the view."""
+        await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S + self._get_pause_s())
 
     def build_heartbeat(self) -> Heartbeat:
         reachable, reaches_peer_ports = tuple(sorted(self.detector.replies)), self._reaches_peer_ports()
@@ -208,7 +222,7 @@ class Peers:
         while True:
             self.record_evidence(health.unreported_suspicions, health.take_rates())
             health.adopt_view(self.get_health_view())
-            await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            await self.wait_for_change()
 
     async def run(self) -> None:
         peer_indices = (index for index in range(self.detector.node_count) if index != self.node_index)
@@ -244,4 +258,9 @@ class Peers:
             if reply != previous:
                 self.changes.notify()
                 self._notify()
+            if reply is None or reply != previous:
+                self.record_activity()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            if pause_s := self._get_pause_s():
+                self._overdue_at[node_index] += pause_s
+                await self._activity.wait_for_change(pause_s)

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from coframe.concurrency.tasks import Notifier, run_until_first
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.clock import get_unix_time_ms
@@ -18,6 +18,7 @@ CONTACT_TIMEOUT_S = 1.25 * FAILURE_TIMEOUT_S
 PING_INTERVAL_S = HEARTBEAT_INTERVAL_S
 PING_TIMEOUT_S = CONTACT_TIMEOUT_S / 2
 RETRY_DELAY_S = TICK_S / 2
+MIN_QUIET_REMAINING_S = 3 * MAX_STALL_S
 
 
 class RoundView:
@@ -25,7 +26,7 @@ class RoundView:
         self._ledger = ledger
         self.state = state
         self.changes = Notifier()
-        self.round_seen_at = self._contact_at = self._current_at = time.monotonic()
+        self.round_seen_at = self._contact_at = self._current_at = self._changed_at = time.monotonic()
         self._round_unseen_at = -math.inf  # The round had not opened then.
         self._peer_unseen_at = 0, -math.inf  # A round number, and the latest such time that any peer has reported.
         self._majority_unseen_at = 0, -math.inf  # The same for a majority, so no minority's slow clocks can move it.
@@ -87,6 +88,14 @@ class RoundView:
         """Whether a read has succeeded recently, or is only slow."""
         return not self.is_stalled or time.monotonic() < self._slow_until
 
+    @property
+    def is_quiet(self) -> bool:
+        """Whether the state has been stable, and no deadline is near. A failure may then be noticed a little later."""
+        if self.is_stalled or time.monotonic() - self._changed_at < QUIET_AFTER_S or self.state.phase == "closed":
+            return False
+        record = self.state.record if self.state.phase == "open" else None
+        return record is None or record.deadline_ms / 1000 - self.round_age_s > MIN_QUIET_REMAINING_S
+
     def require_contact(self, max_age_s: float = CONTACT_TIMEOUT_S) -> None:
         if self.contact_age_s >= max_age_s and not self.has_contact:
             raise UnavailableError(f"this node has not reached a metadata quorum for {self.contact_age_s:.1f} s")
@@ -108,7 +117,7 @@ class RoundView:
             if state.round_number > self.state.round_number:
                 self._round_unseen_at, self.round_seen_at = self._current_at, time.monotonic()
                 self._clock_excess_s = 0.0
-            self.state = state
+            self.state, self._changed_at = state, time.monotonic()
             self.changes.notify()
 
     async def _follow_watch(self) -> None:

@@ -175,6 +175,8 @@ class CoreWorker:
 
     def _record_report(self, report: WorkerReport) -> None:
         self._queues.record_report(report, time.monotonic())
+        if report.delays_ms or report.has_failed or report.is_stalled:
+            self.peers.record_activity()
         if report.node_index == self.peers.node_index:
             self.peers.record_evidence(report.suspected_nodes, report.rates_bytes_per_s)
             if report.is_volume_hung:
@@ -217,7 +219,7 @@ class CoreWorker:
     async def _handle_routing(self, request: web.Request) -> web.Response:
         known, deadline = await request.read(), time.monotonic() + ROUTING_POLL_S
         while encode_message(routing := self._build_routing()) == known and time.monotonic() < deadline:
-            await self.peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            await self.peers.wait_for_change()
         return build_reply(routing)
 
     async def _handle_startup(self, _: web.Request) -> web.Response:

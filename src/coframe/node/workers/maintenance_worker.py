@@ -1,6 +1,7 @@
 """The one process of a node that repairs, scrubs, archives and collects its blobs."""
 
 import sys
+import time
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -42,6 +43,8 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
 
+PROGRESS_LIFETIME_S = 10.0  # A result may lack what a failed read or write would have added.
+
 
 class LedgerCatalog:
     """Tells maintenance which rounds have ended, and which blobs they still need."""
@@ -51,6 +54,7 @@ class LedgerCatalog:
         self._ledger = Ledger(metadata)
         self._blobs = blobs
         self._records = Records(self._ledger, blobs)
+        self._progress: tuple[object, PoolProgress] | None = None
         self._reference_payloads = 0, frozenset[BlobRef]()  # With the number of expired rounds.
 
     async def _exchange_retention(self, ended_round_number: int) -> tuple[int, int]:
@@ -98,6 +102,13 @@ class LedgerCatalog:
         return [config]
 
     async def get_progress(self) -> PoolProgress:
+        """While the archives agree, only a write changes the result, so an idle pool needs one read."""
+        key = await self._metadata.read_change_token(), time.monotonic() // PROGRESS_LIFETIME_S
+        if self._progress is None or self._progress[0] != key or not self._progress[1].may_evict:
+            self._progress = key, await self._read_progress()
+        return self._progress[1]
+
+    async def _read_progress(self) -> PoolProgress:
         supplied_weights = await list_supplied_weights(self._metadata)  # First, since a later state has them.
         state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
         blobs_in_use = {state.head.weights, state.head.update, *await self._list_config_blobs(settings.config)}

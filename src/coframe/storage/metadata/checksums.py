@@ -107,6 +107,9 @@ class ChecksumStore(MetadataStore):
             await self._report_damage(key)
             raise
 
+    async def read_change_token(self) -> object:
+        return await self.backend.read_change_token()
+
     async def _read_range(self, key_range: KeyRange) -> Records:
         return await self._read_verified(lambda backend: backend._read_range(key_range))
 

@@ -93,6 +93,10 @@ class EtcdStore(MetadataStore):
     async def get_local(self, key: str) -> bytes | None:
         return await self._read_value({"key": key.encode(), "serializable": True})
 
+    async def read_change_token(self) -> object:
+        header = (await self._gateway.call("kv/range", {"key": b"\0"}))["header"]
+        return header["cluster_id"], header["revision"]
+
     async def _read_value(self, request: dict[str, Any]) -> bytes | None:
         records = (await self._gateway.call("kv/range", request)).get("kvs")
         return _decode_record(records[0])[1] if records else None

@@ -69,6 +69,10 @@ class MetadataStore(ABC):
         """Like ``get``, but from this node's replica, which may lag. It costs no round trip to another node."""
         return await self.get(key)
 
+    async def read_change_token(self) -> object:
+        """Return a value that equals an earlier result only if no write has committed since."""
+        return object()
+
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return one snapshot of the records whose keys start with ``prefix``, sorted by key."""
         return await self._read_range(compute_prefix_range(prefix))
