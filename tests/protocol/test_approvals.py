@@ -32,6 +32,7 @@ def reissue_member(member):
         (AUDITOR, replace(SITE, role=Role.ADMINISTRATOR), ["member_reissued"], ("reissued", Role.ADMINISTRATOR), True),
         (AUDITOR, reissue_member(AUDITOR), ["member_reissued"], ("reissued", Role.AUDITOR), True),
         (AUDITOR, revoke_member(AUDITOR), ["member_revoked"], ("removed", Role.AUDITOR), False),
+        (revoke_member(AUDITOR), revoke_member(reissue_member(AUDITOR)), ["member_reissued"], None, True),
         (AUDITOR, VIEWER, ["member_reissued"], ("removed", Role.AUDITOR), False),
         (revoke_member(AUDITOR), AUDITOR, ["member_reinstated"], ("added", Role.AUDITOR), True),
         (AUDITOR, replace(AUDITOR, organization="Acme"), ["organization_changed"], None, False),

@@ -8,7 +8,7 @@ import msgspec
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
 from coframe.protocol.events import describe_member_change, has_new_credentials
-from coframe.protocol.members import Member, MemberName, Role
+from coframe.protocol.members import READER_ROLES, Member, MemberName, Role
 from coframe.protocol.pool_config import PoolConfig
 
 PROPOSALS_PATH = "/v1/admin/proposals"
@@ -29,7 +29,7 @@ class SettingsChange(Message, frozen=True):
 
 
 class Proposal(Message, frozen=True):
-    """An administrator's request that waits for another administrator. It applies in full or not at all."""
+    """An administrator's request that waits for another administrator. Until then no part of it applies."""
 
     proposer: MemberName
     proposer_key: Digest  # The proposal is void once this key is revoked or replaced.
@@ -54,10 +54,10 @@ class ProposalSummary(Message, frozen=True):
 
 def grants_read_access(previous: Member | None, member: Member, has_open_deltas: bool) -> bool:
     """Return whether the write lets a further party read deltas. A site's new key reads that site's earlier ones."""
+    # A new key counts for a revoked member too, since the proposal to reinstate it would not show the key.
     is_new = previous is None or has_new_credentials(previous, member)
-    if member.is_reader or (has_open_deltas and member.role is Role.SITE and not member.is_revoked):
-        return is_new or (previous is not None and previous.is_revoked)
-    # A revoked site can be reinstated, and a viewer can have been a site, so neither exempts a new key.
+    if member.role in READER_ROLES or (has_open_deltas and member.role is Role.SITE):
+        return is_new or (previous is not None and previous.is_revoked > member.is_revoked)
     return is_new and previous is not None and member.role is Role.SITE
 
 

@@ -28,16 +28,20 @@ class ReaderHistory(Message, frozen=True):
     changes: tuple[ReaderChange, ...]  # Oldest first.
     read_times_ms: dict[MemberName, Count]  # When each present or former reader was last seen reading deltas.
 
-    def find_grant(self, name: str) -> ReaderChange | None:
-        """Return what gave a present reader its access. None stands for the pool's founding or its upgrade."""
-        return next((item for item in reversed(self.changes) if item.name == name and item.action != "removed"), None)
+    def _list_grants(self, name: str) -> list[ReaderChange]:
+        """After a discontinuity, a later one can have a lower round number."""
+        return [change for change in self.changes if change.name == name and change.action != "removed"]
+
+    def get_grant_time(self, name: str) -> int:
+        """Return when the present reader ``name`` got its access. 0 stands for the pool's founding or its upgrade."""
+        return max((grant.time_ms for grant in self._list_grants(name)), default=0)
 
     def get_first_round(self, name: str) -> int:
         """Return the first round that opened with the present reader ``name``.
 
         Of an earlier round it reads no delta if a site sent its own under a list of accepted readers.
         """
-        return 1 if (grant := self.find_grant(name)) is None else grant.round_number + 1
+        return 1 + max((grant.round_number for grant in self._list_grants(name)), default=0)
 
 
 def find_reader_action(previous: Member | None, member: Member) -> tuple[ReaderAction, Role] | None:

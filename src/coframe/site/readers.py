@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.transport import PoolClient
-from coframe.protocol.api import DeltaReader
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.readers import READER_HISTORY_PATH, ReaderChange, ReaderHistory
 from coframe.site.manifest import read_manifest, update_manifest
@@ -65,15 +64,11 @@ def save_reader_history(directory: Path, history: ReaderHistory) -> None:
         write_record(directory / READERS_FILE_NAME, merged)
 
 
-def _get_grant_time(history: ReaderHistory, name: str) -> int:
-    return 0 if (grant := history.find_grant(name)) is None else grant.time_ms
-
-
 def renew_grant_times(directory: Path, grant_times_ms: Mapping[str, int]) -> tuple[dict[str, int], list[str]]:
     """Return ``grant_times_ms`` for the readers that the site last saw, and the names whose holder has changed."""
     if (history := load_reader_history(directory)) is None:
         return dict(grant_times_ms), []
-    renewed = {name: _get_grant_time(history, name) for name in grant_times_ms}
+    renewed = {name: history.get_grant_time(name) for name in grant_times_ms}
     return renewed, [name for name in renewed if renewed[name] != grant_times_ms[name]]
 
 
@@ -87,7 +82,7 @@ def check_readers(
     """
     keys = {entry.lower() for entry in accepted if _KEY_PATTERN.fullmatch(entry)}
     names = {unicodedata.normalize("NFC", entry.strip()) for entry in accepted if not _KEY_PATTERN.fullmatch(entry)}
-    readers: list[DeltaReader] = [
+    readers = [
         reader
         for reader in history.readers
         if reader.public_key not in keys
@@ -98,7 +93,7 @@ def check_readers(
             f"{', '.join(unlisted)} could read the delta, but readers under [disclosure] in site.toml does not list "
             "that name or key; to accept the reader, add it and run `coframe site apply`"
         )
-    present = {reader.name: _get_grant_time(history, reader.name) for reader in readers}
+    present = {reader.name: history.get_grant_time(reader.name) for reader in readers}
     if replaced := [repr(name) for name, time_ms in present.items() if grant_times_ms.get(name, time_ms) != time_ms]:
         raise DisclosureError(
             f"an administrator has enrolled {', '.join(replaced)} again since the site accepted that reader, so "

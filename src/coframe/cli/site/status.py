@@ -42,6 +42,8 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
         for entry in status.rounds
     ]
     print_table([">round", "receipt", "result", ">weight", ">residual", ">revision"], rows)
+    if status.rounds and (measured := status.rounds[-1].measurements) and measured.affiliation:
+        click.echo(f"The {measured.affiliation.site_count} sites of this organization share a weight of 1.")
     last_round_by_advice = {entry.advice: entry.round for entry in status.rounds}
     for entry in status.rounds:
         if entry.message:

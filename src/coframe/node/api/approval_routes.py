@@ -2,12 +2,14 @@
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import NoReturn
 
 from msgspec.structs import asdict, replace
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
+from coframe.node.api.request_ids import apply_request_once
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.recovery.event_records import attribute_approval
 from coframe.node.state.ledger import SETTINGS_KEY
@@ -143,8 +145,8 @@ async def _apply_settings(context: ApiContext, change: SettingsChange) -> None:
     await context.ledger.put_settings(requested, hash_message(current), config=config, review_change=describe_change)
 
 
-async def _read_proposal(call: Call) -> tuple[str, bytes, Proposal, Member]:
-    key = PROPOSAL_PREFIX + (proposal_id := await call.read_message(str))[:64]
+async def _read_proposal(call: Call, proposal_id: str) -> tuple[str, bytes, Proposal, Member]:
+    key = PROPOSAL_PREFIX + proposal_id[:64]
     if (value := await call.context.runtime.metadata.get(key)) is not None:
         proposal = decode_message(value, Proposal)
         if (proposer := await _find_proposer(call.context, proposal)) is not None:
@@ -153,8 +155,8 @@ async def _read_proposal(call: Call) -> tuple[str, bytes, Proposal, Member]:
     raise RefusalError(Reason.NOT_FOUND, message)
 
 
-async def approve_proposal(call: Call, caller: Member) -> None:
-    key, value, proposal, proposer = await _read_proposal(call)
+async def _apply_proposal(call: Call, caller: Member, proposal_id: str) -> None:
+    key, value, proposal, proposer = await _read_proposal(call, proposal_id)
     if proposer.name == caller.name:
         raise RefusalError(
             Reason.FORBIDDEN, f"{caller.name!r} made this proposal, so another administrator must approve it"
@@ -175,10 +177,18 @@ async def approve_proposal(call: Call, caller: Member) -> None:
     await call.context.runtime.metadata.transact({key: value}, {}, delete_keys=[key])
 
 
-async def reject_proposal(call: Call, _: Member) -> None:
-    key, _value, proposal, _proposer = await _read_proposal(call)
+async def _discard_proposal(call: Call, proposal_id: str) -> None:
+    key, _, proposal, _ = await _read_proposal(call, proposal_id)
     event = Event(EventKind.APPROVAL_REJECTED, f"rejected {proposal.proposal_id} of {proposal.proposer!r}")
     await call.context.ledger.log.record_events([event], delete_keys=[key])
+
+
+async def approve_proposal(call: Call, caller: Member) -> None:
+    await apply_request_once(call, partial(_apply_proposal, call, caller, await call.read_message(str)))
+
+
+async def reject_proposal(call: Call, _: Member) -> None:
+    await apply_request_once(call, partial(_discard_proposal, call, await call.read_message(str)))
 
 
 ROUTES = [

@@ -1,7 +1,6 @@
 """Endpoints for a member's own record, and for the administrator."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -14,16 +13,15 @@ from coframe.formats.upgrade import check_upgrade
 from coframe.node.api.approval_routes import guard_member_writes, review_settings_change
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
+from coframe.node.api.request_ids import apply_request_once, derive_request_id
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import HeldChange, hold_change
-from coframe.node.state.completed_requests import apply_once
 from coframe.node.state.membership import require_members
 from coframe.node.state.reader_records import build_reader_records
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.approvals import SettingsChange
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.events import Event, describe_member_change, describe_settings_change
 from coframe.protocol.members import Member, MemberName
@@ -68,7 +66,9 @@ async def put_members(call: Call, caller: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
     async with guard_member_writes(call, caller) as check_changes:
         previous_hash = call.request.query.get("previous")
-        await _apply_once(call, partial(call.context.membership.put_members, members, previous_hash, check_changes))
+        await apply_request_once(
+            call, partial(call.context.membership.put_members, members, previous_hash, check_changes)
+        )
     return members
 
 
@@ -89,32 +89,18 @@ async def revoke_members(call: Call, caller: Member) -> None:
             call.context.ledger.log, HeldChange(call.public_key, tuple(names), records=records)
         ):
             return
-    await _apply_once(call, partial(call.context.membership.revoke_members, names))
+    await apply_request_once(call, partial(call.context.membership.revoke_members, names))
 
 
 async def reinstate_members(call: Call, caller: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
     async with guard_member_writes(call, caller) as check_changes:
-        await _apply_once(call, partial(call.context.membership.reinstate_members, names, check_changes))
+        await apply_request_once(call, partial(call.context.membership.reinstate_members, names, check_changes))
 
 
 async def assign_organizations(call: Call, _: Member) -> None:
     organizations = await call.read_message(dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE)
-    await _apply_once(call, partial(call.context.membership.assign_organizations, organizations))
-
-
-def _derive_request_id(call: Call) -> str | None:
-    if "request" not in call.request.query:
-        return None
-    parts = call.public_key, call.request.raw_path, call.require_body_hash()
-    return derive_bytes("request", *(part.encode(errors="replace") for part in parts), length=16).hex()
-
-
-async def _apply_once(call: Call, change: Callable[[], Awaitable[None]]) -> None:
-    if (request_id := _derive_request_id(call)) is None:
-        await change()
-    else:
-        await apply_once(call.context.runtime.metadata, request_id, change)
+    await apply_request_once(call, partial(call.context.membership.assign_organizations, organizations))
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:
@@ -147,7 +133,7 @@ async def _hold_pause(call: Call, settings: PoolSettings) -> bool:
 
 async def put_settings(call: Call, caller: Member) -> PoolSettings:
     settings = await call.read_message(PoolSettings)
-    if await call.context.ledger.is_request_completed(request_id := _derive_request_id(call)):
+    if await call.context.ledger.is_request_completed(request_id := derive_request_id(call)):
         return settings  # The checks below could refuse it by now.
     if await _hold_pause(call, settings):
         return settings
