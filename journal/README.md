@@ -12,6 +12,7 @@ current workloads.
 |---|---|
 | Bugs | [Every bug of 0.3.0, with its outcome and its entry](bugs/README.md), [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
 | Recovery | [One log and one procedure](pool-log.md), [its quorums](witness-quorums.md), [rollbacks in the simulator](recovery-simulation.md), [founding a pool](pool-founding.md), [a restart beside an absent node](restart-beside-absent-node.md), [four local faults](silent-workers-and-damaged-records.md) |
+| Shared control | [Organizations](organizations.md), [events, readers and approvals](accountability.md) |
 | Keys | [A root key and node keys](trust-chain.md) |
 | Transfers | [Resuming on any node](resumable-transfers.md), [libraries or our own transports](library-transports.md), [`NO_PROXY`](no-proxy.md) |
 | A site's inputs | [Readers that do not guess](log-assumptions.md), [the manifest](site-manifest.md), [the evaluation's sample](evaluation-sample.md) |

@@ -208,8 +208,8 @@ def test_second_administrator_approves_a_reader_a_looser_gate_and_the_end_of_app
         pool.run_command("approve", proposal_id, member_directory=second)
     pool.run_command("approve", propose_change(pool, "reinstate", "rival"), "--reject", member_directory=second)
     proposal_id = propose_change(pool, "reinstate", "rival")
+    target = "/v1/admin/approvals?request=1"
     for _ in range(2):  # A late copy of the approval succeeds, and does not undo the revocation.
-        target = "/v1/admin/approvals?request=1"
         pool.call_api(lambda client: client.request("POST", target, object, proposal_id), load_credentials(second))
         pool.run_command("revoke", "rival")
     assert [kind for _, kind, _ in list_events(pool, "--member=rival")].count("member_reinstated") == 1

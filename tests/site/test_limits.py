@@ -77,6 +77,15 @@ async def test_pending_delta_is_checked_against_the_present_limits(
             assert (await site.load_submission()).commitment == submission.commitment
 
 
+async def test_delta_from_before_the_list_of_readers_is_not_uploaded(pool, create_site):
+    pool.open_round()
+    async with create_site() as site:
+        await site.prepare_submission(await site.wait_for_round())
+    async with create_site(disclosure_limits=DisclosurePolicy(readers=("admin",))) as site:
+        with pytest.raises(DisclosureError, match="committed before it listed its readers"):
+            await site.load_submission()
+
+
 async def test_disclosure_names_logs_that_are_too_small(pool, site_directory):
     assert (await read_disclosure(site_directory))["exceeded_limit"] is None
     path = site_directory / "site.toml"

@@ -28,6 +28,17 @@ def test_rotated_sites_gain_in_two_rounds_what_the_first_release_required(tmp_pa
     assert summary.rounds[-1].held_out_ratio < summary.genesis_held_out_ratio - 0.02
 
 
+def test_group_with_an_organization_counts_once(tmp_path: Path) -> None:
+    groups = (
+        Group(behavior=Behavior.HONEST, count=3, organization="Acme"),
+        Group(behavior=Behavior.SHEARED_FRAME, count=1),
+    )
+    (summary,) = run_workload(build_workload(4, 1, groups, node_count=1, quorum=2), tmp_path).rounds
+    assert (summary.accepted_count, summary.revision) == (3, None)
+    with pytest.raises(ValueError, match="quorum is 3, but the sites form 2 organizations"):
+        build_workload(4, 1, groups, quorum=3)
+
+
 def test_forgers_are_refused_with_a_reason(tmp_path: Path) -> None:
     behaviors = sorted(FORGING_BEHAVIORS)
     groups = tuple(Group(behavior=behavior, count=1) for behavior in behaviors)
