@@ -58,6 +58,7 @@ class NodeHealth(Message, frozen=True):
     resident_bytes: int  # Of the supervisor and all of its children.
     certificate_expires_at_s: int
     maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
+    dispute_count: int = 0  # Deltas that wait for a third region, because this node's verdict and another differ.
 
     @property
     def has_storage_error(self) -> bool:

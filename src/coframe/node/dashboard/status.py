@@ -365,6 +365,11 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
         notices.append(
             f"{active_count} organizations are active and the quorum is {quorum}: no revision can be published."
         )
+    if disputing := [node.index for node in nodes if node.health and node.health.dispute_count]:
+        notices.append(
+            f"Nodes {disputing} have computed different verdicts, and the round waits for a third region. Start one of "
+            "its nodes, or run `coframe pool abort`."
+        )
     if 2 * sum(node.health is not None and not node.health.has_capacity for node in nodes) > len(nodes):
         notices.append(
             "Most nodes have no disk space for a round: no round opens. Enlarge their disks, or set archive_url or "

@@ -110,6 +110,11 @@ class CrossCheck:
             return participant not in self._own_digests
         return participant in self._table.pending
 
+    def count_disputes(self) -> int:
+        """Return the number of deltas for which another node has a different verdict, and no third has decided."""
+        overdue_before = time.monotonic() - self.hedging_delay_s
+        return sum(self._is_contradicted(item) and item.computed_at < overdue_before for item in self._results.values())
+
     def was_requested(self, participant: str) -> bool:
         return participant in self._received
 

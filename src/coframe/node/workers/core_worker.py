@@ -230,7 +230,11 @@ class CoreWorker:
 
     async def _handle_health(self, _: web.Request) -> web.Response:
         heartbeat, is_full = self.peers.build_heartbeat(), self.peers.is_full
-        return build_reply(await asyncio.to_thread(measure_health, self._runtime, heartbeat, is_full))
+        health, active = (
+            await asyncio.to_thread(measure_health, self._runtime, heartbeat, is_full),
+            self._follower.active,
+        )
+        return build_reply(replace(health, dispute_count=active.cross_check.count_disputes() if active else 0))
 
 
 async def run_core_worker(node_directory: Path) -> None:
