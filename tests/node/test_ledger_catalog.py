@@ -71,10 +71,10 @@ async def test_best_revision_from_before_a_pending_revert_is_in_use():
 
 @pytest.mark.parametrize(
     ("counts", "expected"),
-    [((2, None, None), (0, 2)), ((2, 5, None), (0, 5)), ((2, 0, None), (0, 0)), ((2, 5, 3), (5, 5))],
+    [((2, None, None), 0), ((2, 5, None), 0), ((2, 0, None), 0), ((2, 5, 3), 5)],
 )
-async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_others(counts, expected):
-    """None is a node of release 0.2.0. ``expected`` has the retention that deletes, and the presumed one."""
+async def test_nothing_expires_until_every_node_has_published_its_retention(counts, expected):
+    """None is a node that has not run yet."""
     records = {}
     metadata = SimpleNamespace(
         read_change_token=AsyncMock(side_effect=object),
@@ -94,7 +94,7 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
         progress = await catalog.get_progress()
-    assert (progress.retention_round_count, progress.presumed_retention_round_count) == expected
+    assert progress.retention_round_count == expected
     assert progress.deleted_round_count == progress.expired_round_count
 
 

@@ -1,7 +1,5 @@
 """Adds, removes and replaces nodes: requests the change, and keeps the pool directory in step with it."""
 
-import asyncio
-import dataclasses
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -30,7 +28,7 @@ from coframe.node.settings import (
     save_settings,
 )
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import (
     NODE_COUNTS,
     NODES_PATH,
@@ -44,7 +42,6 @@ from coframe.protocol.nodes import (
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 NODE_COUNT_STEP = 2
-RELEASE_TIMEOUT_S = 3.0
 STATUS_POLL_COUNT = 3
 
 
@@ -97,26 +94,6 @@ def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
     load_authorities(pool_directory)
 
 
-async def check_equal_releases(client: PoolClient) -> None:
-    """Mixed releases disagree on the voters of a recovery, and a node of a release before 0.4.0 does not check that."""
-    options = dataclasses.replace(client.connection.options, retry_timeout_s=0, monitor=None)
-
-    async def fetch_release(url: str) -> str | None:
-        with suppress(RefusalError, TimeoutError):
-            async with (
-                asyncio.timeout(RELEASE_TIMEOUT_S),
-                PoolClient(client.credentials.with_node_urls((url,)), options) as probe,
-            ):
-                await probe.request("GET", "/v1/member", object)
-                return probe.connection.node_release or "0.2.0 or older"
-        return None
-
-    releases = set(filter(None, await asyncio.gather(*map(fetch_release, client.connection.node_urls))))
-    if len(releases) > 1:
-        message = f"the nodes run releases {', '.join(sorted(releases))}; upgrade all of them before the nodes change"
-        raise RefusalError(Reason.CONFLICT, message)
-
-
 async def _request_target(
     client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...]
 ) -> NodeSet:
@@ -124,8 +101,6 @@ async def _request_target(
     if len({is_local([address]) for address in target}) > 1:
         hosts = [address.host for address in target]
         raise CoframeError(f"the hosts would be {hosts}, but other machines cannot reach a loopback address")
-    if current.is_stable:
-        await check_equal_releases(client)
     node_set = await client.request("PUT", NODES_PATH, NodeSet, TargetRequest(current.generation, target))
     update_node_sets(pool_directory, node_set)
     return node_set

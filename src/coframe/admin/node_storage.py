@@ -15,7 +15,7 @@ STORAGE_TIMEOUT_S = 10.0
 
 
 async def fetch_node_storage(client: PoolClient) -> NodeStorage | None:
-    """Return None if the pool does not answer, or has a release before 0.4.0."""
+    """Return None if the pool does not answer."""
     with suppress(RefusalError, TimeoutError):
         async with asyncio.timeout(STORAGE_TIMEOUT_S):
             return await client.request("GET", NODE_STORAGE_PATH, NodeStorage)

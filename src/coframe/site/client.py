@@ -354,11 +354,7 @@ class SiteClient(PoolFollower):
 
     async def _check_pending_limits(self, pending: PendingSubmission) -> None:
         """The limits may have changed since the commitment. An unanswered audit keeps a saved delta from a revision."""
-        record, count = pending.record.message, None
-        if pending.transition_count is not UNSET:
-            count = pending.transition_count
-        elif pending.receipt is None and self.contributor.has_private_data:
-            count = 0  # Releases up to 0.3.0 stored no count.
+        record, count = pending.record.message, None if pending.transition_count is UNSET else pending.transition_count
         config = await self.options.cache.get_config(self.pool, record.config)
         check_submission(config, record.quorum, count, self.options.disclosure_limits)
         if pending.receipt is None:

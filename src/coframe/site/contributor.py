@@ -54,8 +54,6 @@ class AuditResponder(Protocol):
 class Contributor:
     """Trains on ``source``, starting from the base weights in ``frame``. Simulated behaviors override methods."""
 
-    has_private_data = False  # Whether ``min_transition_count`` applies.
-
     def __init__(self, source: TransitionSource, frame: NDArray[np.int32] | None = None, thread_count: int = 1) -> None:
         self.source = source
         self.frame = frame

@@ -136,8 +136,6 @@ class _PrioritizedResponder:
 class LogContributor(Contributor):
     """Trains with the site's input transform, in its fixed frame if it has one, and predicts the gates' verdict."""
 
-    has_private_data = True
-
     def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
         """Only the daemon fits and stores the transform: a command may read other logs."""
         self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()

@@ -405,27 +405,6 @@ async def test_scrubber_reads_no_object_again_within_the_minimum_interval(start_
     assert archive.read_blob.await_count == 1
 
 
-@pytest.mark.parametrize("old_nodes", [(2,), (1, 2)])
-async def test_round_that_nodes_of_release_0_2_0_have_expired_is_not_lost(start_cluster, monkeypatch, old_nodes):
-    pool = MaintainedCluster(await start_cluster(3))
-    blob = await pool.save_blob(SIZE)
-    await pool.end_round()
-    await pool.end_round()
-    progress = replace(await pool.get_progress(), presumed_retention_round_count=1)
-    monkeypatch.setattr(pool, "get_progress", get_progress := AsyncMock(return_value=progress))
-    for node in old_nodes:
-        pool.cluster.stores[node].directory.delete_piece(Piece(blob, 2))
-    worker = pool.get_maintenance(0)
-    await worker.scrub_pieces()
-    status = await worker.run_pass()
-    assert (status.lost_count, status.missing_blob_count, status.is_repair_complete) == (0, 0, True)
-    assert pool.cluster.stores[0].directory.list_pieces(1) == [Piece(blob, 2)]
-
-    get_progress.return_value = replace(progress, presumed_retention_round_count=0)  # Another node keeps all rounds.
-    status = await worker.run_pass()
-    assert (status.lost_count, status.missing_blob_count) == ((1, 0) if len(old_nodes) == 2 else (0, 1))
-
-
 async def test_blocked_uploads_delay_no_repair(start_cluster, root, monkeypatch):
     pool, is_released = await start_pool(start_cluster, root), asyncio.Event()
     write_blob = archive_module.DirectoryArchive.write_blob

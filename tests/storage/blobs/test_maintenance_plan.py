@@ -30,7 +30,6 @@ PROGRESS = PoolProgress(10, 9, False, frozenset({WEIGHTS}), 0)
         ({"retention_round_count": 7}, [ORPHAN], BLOBS),
         ({"retention_round_count": 6}, [PAYLOAD, ORPHAN], {REPORT, WEIGHTS}),
         ({"retention_round_count": 6, "reference_payloads": frozenset({PAYLOAD})}, [ORPHAN], {REPORT, WEIGHTS}),
-        ({"presumed_retention_round_count": 6}, [ORPHAN], {REPORT, WEIGHTS}),
         ({"deleted_round_count": 3}, [ORPHAN], BLOBS - {LOST_PAYLOAD}),
     ],
 )

@@ -236,8 +236,7 @@ def _report_retention(path: Path, *expected_counts: int) -> None:
         click.echo(
             f"warning: {path / SETTINGS_FILE_NAME} has retention_round_count = {count}, not {min(other_counts)}, which "
             "the pool directory and the running nodes do not both confirm. The longest setting applies to the whole "
-            "pool, and 0 keeps all rounds; edit the file if older rounds may be deleted. If a node of a release before "
-            "0.4.0 lengthens the setting, the blobs that have already expired count as lost.",
+            "pool, and 0 keeps all rounds; edit the file if older rounds may be deleted.",
             err=True,
         )
 

@@ -9,15 +9,12 @@ from coframe.node.api.context import ApiContext
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.known_addresses import read_known_urls, record_known_urls
 from coframe.node.state.node_set import fetch_node_set
-from coframe.node.state.site_releases import read_site_releases
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_URLS_PATH, hash_node_urls
-from coframe.protocol.releases import get_release_order
 from coframe.protocol.rounds import RoundRecord
 
 ANNOUNCEMENT_DELAY_S = 5.0  # A site whose poll has failed repeats it within 2 s.
-FIRST_POLLING_RELEASE = (0, 4, 0)
 
 
 async def get_node_urls(call: Call, member: Member) -> tuple[str, ...]:
@@ -42,20 +39,12 @@ def count_announced_nodes(context: ApiContext) -> int:
     return len({*context.runtime.identity.node_urls} & {*_list_announced_urls(context, context.view.state.record)})
 
 
-async def describe_pending_announcement(context: ApiContext) -> str | None:
+def describe_pending_announcement(context: ApiContext) -> str | None:
     """Return None once a running site knows every node, or can learn it from the newest round."""
     if count_announced_nodes(context) == len(context.runtime.identity.node_urls):
         return None
     if time.monotonic() - context.started_at < ANNOUNCEMENT_DELAY_S:
         return "waiting for the running sites to learn the nodes' addresses"
-    releases = await read_site_releases(context.runtime.metadata)
-    if any(
-        member.is_active_site
-        and member.name in releases
-        and get_release_order(releases[member.name].release) < FIRST_POLLING_RELEASE
-        for member in context.membership.list_members()
-    ):
-        return "waiting for the next round, from which the sites of releases before 0.4.0 learn the nodes' addresses"
     return None
 
 

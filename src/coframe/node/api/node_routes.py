@@ -48,7 +48,7 @@ async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
 
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
     status = await fetch_node_set_status(call.context.runtime)
-    return NodeSetStatus(status.node_set, status.pending_step or await describe_pending_announcement(call.context))
+    return NodeSetStatus(status.node_set, status.pending_step or describe_pending_announcement(call.context))
 
 
 async def get_node_storage(call: Call, _: Member) -> NodeStorage:

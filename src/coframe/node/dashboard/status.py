@@ -232,7 +232,7 @@ async def read_status(
             f"The report of round {state.ended_round_number} is lost, and the rounds cannot continue without it: "
             "restore a backup. Suspended sites are counted as active."
         )
-    announcement = await describe_pending_announcement(context) if nodes else None
+    announcement = describe_pending_announcement(context) if nodes else None
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
         progress_notices.append(f"A change of the nodes is pending: {step}.")
     site_errors = await read_site_errors(context, sites)

@@ -11,11 +11,8 @@ from coframe.node.health.links import BrokenLink, count_link_margin
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.node_set import fetch_node_set
-from coframe.protocol.releases import get_release_order
 from coframe.protocol.status import Durability, MaintenanceStatus, NodeStatus
 from coframe.storage.blobs.layout import get_fault_tolerance
-
-FIRST_RELEASE_WITH_UNKNOWN_COUNT = (0, 4, 0)
 
 
 async def fetch_failure_limit(runtime: NodeRuntime, nodes: Sequence[NodeStatus]) -> int:
@@ -37,11 +34,7 @@ def _get_check(node: NodeStatus, generation: int) -> MaintenanceStatus | None:
 
 
 def _has_checked_disk(node: NodeStatus, generation: int) -> bool:
-    if (check := _get_check(node, generation)) is None:
-        return False
-    if node.release is not None and get_release_order(node.release) < FIRST_RELEASE_WITH_UNKNOWN_COUNT:
-        return check.is_repair_complete
-    return check.is_conclusive
+    return (check := _get_check(node, generation)) is not None and check.is_conclusive
 
 
 def assess_durability(

@@ -10,10 +10,3 @@ def get_longest_retention(records: Mapping[str, bytes], node_count: int) -> int:
     """Return the longest ``retention_round_count`` of the first ``node_count`` nodes. Unknown is unlimited, or 0."""
     counts = [int(records.get(f"{RETENTION_PREFIX}{index}", 0)) for index in range(node_count)]
     return max(counts) if all(counts) else 0
-
-
-def get_presumed_retention(records: Mapping[str, bytes], node_count: int) -> int:
-    """Return the longest among the nodes that have a record. Nodes before 0.3.0 have none, but delete their pieces."""
-    keys = records.keys() & {f"{RETENTION_PREFIX}{index}" for index in range(node_count)}
-    counts = [int(records[key]) for key in keys]
-    return max(counts, default=0) if all(counts) else 0

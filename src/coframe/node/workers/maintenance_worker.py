@@ -32,7 +32,6 @@ from coframe.node.state.retention import (
     EXPIRED_ROUND_KEY,
     RETENTION_PREFIX,
     get_longest_retention,
-    get_presumed_retention,
 )
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
@@ -57,8 +56,8 @@ class LedgerCatalog:
         self._progress: tuple[object, PoolProgress] | None = None
         self._reference_payloads = 0, frozenset[BlobRef]()  # With the number of expired rounds.
 
-    async def _exchange_retention(self, ended_round_number: int) -> tuple[int, int]:
-        """Publish this node's ``retention_round_count``, and return the longest of all nodes and the presumed one."""
+    async def _exchange_retention(self, ended_round_number: int) -> int:
+        """Publish this node's ``retention_round_count``, and return the longest of all nodes."""
         peers, values = self._blobs.peers, await self._metadata.get_prefix(RETENTION_PREFIX)
         key, value = f"{RETENTION_PREFIX}{peers.node_index}", b"%d" % self._blobs.options.retention_round_count
         if values.get(key) != value and (values or value != b"0"):
@@ -67,7 +66,7 @@ class LedgerCatalog:
             with suppress(RefusalError):  # A pool whose metadata is full still needs its repair.
                 await self._metadata.transact({key: values.get(key)}, {key: value})
         values[key] = value
-        return get_longest_retention(values, peers.node_count), get_presumed_retention(values, peers.node_count)
+        return get_longest_retention(values, peers.node_count)
 
     async def _exchange_archive(self) -> tuple[bool, str | None]:
         """Publish this node's archive. Return whether all nodes can read an evicted blob, and any known conflict."""
@@ -120,7 +119,7 @@ class LedgerCatalog:
         for number in (settings.revert_to, None if before_revert is UNSET else before_revert.best_revision):
             if number is not None and number <= state.head.number:
                 blobs_in_use.add((await self._records.get_revision(state, number)).weights)
-        retention_round_count, presumed_retention_round_count = await self._exchange_retention(state.ended_round_number)
+        retention_round_count = await self._exchange_retention(state.ended_round_number)
         may_evict, archive_conflict = await self._exchange_archive()
         progress = PoolProgress(
             state.round_number,
@@ -128,7 +127,6 @@ class LedgerCatalog:
             state.phase == "closed",
             frozenset(filter(None, blobs_in_use)),
             retention_round_count,
-            presumed_retention_round_count=presumed_retention_round_count,
             may_evict=may_evict,
             archive_conflict=archive_conflict,
         )

@@ -672,8 +672,7 @@ class Maintenance:
         self, round_number: int, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory
     ) -> PoolProgress:
         """Read ``progress`` again if ``blobs`` lack pieces, which nodes with a newer one may have deleted."""
-        has_retention = progress.retention_round_count or progress.presumed_retention_round_count
-        if not has_retention or round_number <= progress.presumed_expired_round_count:
+        if not progress.retention_round_count or round_number <= progress.expired_round_count:
             return progress
         fault_tolerance = self._store.peers.fault_tolerance - len(inventory.absent_nodes)
         if all(count_tolerated_losses(inventory.holdings[blob]) >= fault_tolerance for blob in blobs):

@@ -18,8 +18,6 @@ class PoolProgress:
     blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
     retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
     deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
-    # The longest that any node has published. The others may delete by it, so older submissions are not checked.
-    presumed_retention_round_count: int = 0
     may_evict: bool = True  # A node without the archive cannot read an evicted blob.
     archive_conflict: str | None = None  # Names a node that has published another archive than this one.
     reference_payloads: frozenset[BlobRef] = frozenset()  # Of expired rounds, but a retained round can read them.
@@ -27,11 +25,6 @@ class PoolProgress:
     @property
     def expired_round_count(self) -> int:
         return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
-
-    @property
-    def presumed_expired_round_count(self) -> int:
-        count = self.presumed_retention_round_count or self.retention_round_count
-        return max(0, self.ended_round_number - count) if count else 0
 
     def list_recovered_rounds(self) -> set[int]:
         """Return the rounds whose weights a restored pool has received before it has ended them."""
@@ -49,8 +42,7 @@ def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_ro
     rounds = []
     for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
         rounds += [0] if local_round_count is None else [0, round_number - local_round_count]
-    rounds += range(previous.expired_round_count + 1, progress.expired_round_count + 1)
-    counts = previous.presumed_expired_round_count, progress.presumed_expired_round_count
+    counts = previous.expired_round_count, progress.expired_round_count
     rounds += range(min(counts) + 1, max(counts) + 1)
     rounds += [blob.round_number for blob in previous.reference_payloads - progress.reference_payloads]
     last_round = 0 if local_round_count is None else progress.ended_round_number
@@ -114,9 +106,7 @@ class EndedRound:
         self, current: PoolProgress, archived_blobs: set[BlobRef], inventory: Inventory
     ) -> set[BlobRef]:
         """Return the blobs whose absence is a loss. ``current`` may be newer than ``progress``."""
-        if self.is_expired or self.round_number <= max(
-            current.expired_round_count, current.presumed_expired_round_count
-        ):
+        if self.is_expired or self.round_number <= current.expired_round_count:
             return self.blobs - self.submissions
         if self.round_number <= self.progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
             unarchived_submissions = self.submissions - archived_blobs
