@@ -89,10 +89,11 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
         members=decode_records(ledger.MEMBER_PREFIX, Member),
         settings=decode_message(records[ledger.SETTINGS_KEY], PoolSettings),
         retention_round_count=0,
+        log=(log := LogSegment(sign_message(head), tuple(chain))),
     )
     report = decode_message(pool.disks.contents[results[-1].report], RoundReport) if results else None
     backup = SimpleNamespace(manifest=manifest, read_last_report=lambda: report, read_events=dict)
-    initial = build_initial_records(backup, LogSegment(sign_message(head), tuple(chain)), pool.administrator, 0)
+    initial = build_initial_records(backup, log, pool.administrator, 0)
     return {key: value.encode() for key, value in initial.records.items()}
 
 
