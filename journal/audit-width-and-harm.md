@@ -73,6 +73,22 @@ The penalty now applies only while the median agreement is at least 1/8. Twelve 
 After that fix the tiny pool keeps 54% to 101% after 6 rounds, and 73% and 85% with the two honest controls. Our first threshold for `tests/audit/test_harm.py`, 85%, was a guess that those controls miss, so it requires half.
 The largest loss is 0.004 of the ratio. That false biases cost more than an honest delta stays an expected failure.
 
+### Why the nearly converged pool keeps so little
+
+The gates do notice the false biases: their gain is negative from round 2, and their weight falls to about 30 of 256. But the fills of the [steady shares](steady-shares.md) restore the difference from the steady weight,
+with the forger's first delta. Improvement × 1,000 after 6 / 12 rounds, as the mean of three round seeds:
+
+| Rule | 7 honest sites | With 3 copies of an honest delta | With 3 of false biases | 10 honest sites |
+|---|---|---|---|---|
+| Default | 9.7 / 13.5 | 7.2 / 11.4 | 6.0 / 9.3 | 11.1 / 16.5 |
+| No steady shares | 10.0 / 13.9 | 8.0 / 13.8 | 8.4 / 12.0 | 11.3 / 16.0 |
+| A weight of 8 in place of 64 without a gain | 9.7 / 13.5 | 7.8 / 11.8 | 6.6 / 10.2 | 10.8 / 15.7 |
+| A penalty for a gain below −1/2 of the effect | 9.7 / 13.5 | 9.6 / 13.1 | 8.2 / 12.4 | 11.1 / 16.5 |
+
+The penalty also limits the fills, and it looked free on this pool. **We did not keep it.** The forgers' gains are −0.5 to −1.1 of the effect in most rounds. On `small`, an honest site of an old pool reached −0.5,
+and after a change of backdrops three of eight reached −0.6 to −1.0. The penalty would silence the sites with the most to teach, and vary their shares. Without steady shares, [floor plans show](centering.md#steady-shares-stay).
+So the loss, 0.004 of the ratio, stays.
+
 ## Version 2
 
 Its plan, sizes and verifier moved to `formats/version2/`, and its responder to `tests/audit/`, where the test vector pins it. The verifier had no test with forgeries; it now gets every one of `test_forgery_fails_its_check`.

@@ -60,7 +60,6 @@ def test_six_hostile_sites_of_twenty_cost_under_a_twentieth_of_the_improvement(d
     assert measure_improvement(Federation(definition, SEED, 1), sites + coalition, 10) / expected > 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few withheld windows show only large regressions")
 def test_small_pool_publishes_no_revision_beyond_the_regression_limit(definition):
     assert max(measure_small_pool_increases(definition, 16)) <= definition.config.gates.regression_limit
 

@@ -147,13 +147,16 @@ class ResultCheck:
         return max(1, window_count // self._assets.stem.frame_stride)
 
     def _compute_increase_bounds(self, reference: Scores, scores: Scores) -> tuple[int, int]:
-        """Bound the larger increase of the two ratios. Latent errors of two models cannot be paired."""
-        if self._model.has_decoder:
-            lower_bounds, upper_bounds = compute_increase_bounds(reference, scores, self._independent_count)
-            return max(lower_bounds), max(upper_bounds)
+        """Bound the larger increase of the two ratios. Latent errors of two models cannot be paired.
+
+        The standard error excuses at most ``regression_limit``, or a short recording would excuse any increase.
+        """
         after, before = scores.ratios, reference.ratios
         increase = max(after.one_step - before.one_step, after.five_step - before.five_step)
-        return increase, increase
+        if not self._model.has_decoder:
+            return increase, increase
+        lower_bounds, upper_bounds = compute_increase_bounds(reference, scores, self._independent_count)
+        return max(*lower_bounds, increase - self._limits.regression_limit), max(upper_bounds)
 
 
 def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
