@@ -4,13 +4,15 @@ from collections import Counter
 
 import pytest
 
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.health import HealthView, NodeState
+from coframe.storage.blobs import ingest
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.messages import Ping, ReadChunk
+from coframe.storage.blobs.messages import FindPieces, Ping, ReadChunk
 from coframe.storage.blobs.peers import Peer
 from coframe.storage.blobs.placement import select_regional_nodes
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
-from tests.storage.blobs.store_cluster import wait_until
+from tests.storage.blobs.store_cluster import PartReader, count_stored_bytes, create_blob, wait_until
 
 BLOB_SIZE = 1 << 20
 
@@ -110,3 +112,47 @@ async def test_wiped_holder_of_a_regional_write_is_repaired(start_cluster):
     cluster.stores[1].peers.health.adopt_view(build_view("aabbc", 1))
     await pool.run_until_idle()
     pool.check_invariant()
+
+
+@pytest.mark.parametrize(("mirror_state", "max_size_factor"), [("intact", 1), ("deleted", 2), ("forged", 2)])
+async def test_mirror_of_a_slow_upload_becomes_the_other_regions_copy(
+    start_cluster, body_bytes, monkeypatch, mirror_state, max_size_factor
+):
+    monkeypatch.setattr(ingest, "MIRROR_DELAY_S", -1)
+    cluster, (blob, data) = await start_regions(start_cluster, "abc"), create_blob(BLOB_SIZE)
+    await cluster.stop_node(2)  # On loopback it could answer the mirror's ping first.
+    copies, prefix_size = cluster.stores[1].working_copies, BLOB_SIZE * 3 // 4
+
+    async def pause_before_last_quarter():
+        yield data[:prefix_size]
+        await wait_until(lambda: count_stored_bytes(cluster.stores[1], "upload", includes_mirror=True) == prefix_size)
+        await wait_until(lambda: not cluster.stores[0]._exchange.mirror_tasks)
+        if mirror_state != "intact":
+            copies.discard_upload(upload_key := hash_bytes(b"upload"), includes_mirror=True)
+        if mirror_state == "forged":
+            copies.store_mirrored_range(upload_key, blob, 0, memoryview(bytes(prefix_size)))
+        yield data[prefix_size:]
+
+    await cluster.stores[0].receive_upload("upload", blob, 0, PartReader(pause_before_last_quarter()))
+    cluster.check_invariant(blob, data)
+    # The segments that are on their way to the mirror at the end are sent twice.
+    assert max_size_factor * BLOB_SIZE <= body_bytes[0, 1] < (max_size_factor + 0.25) * BLOB_SIZE
+
+
+async def test_reader_with_a_shard_queries_no_other_node(start_cluster, monkeypatch):
+    pool, requests, send_request = MaintainedCluster(await start_cluster(3)), [], Peer.send_request
+    await pool.save_blob(BLOB_SIZE)
+
+    async def record_request(peer, request, body):
+        requests.append(type(request))
+        return await send_request(peer, request, body)
+
+    monkeypatch.setattr(Peer, "send_request", record_request)
+    await pool.check_reads(1)
+    assert ReadChunk in requests and FindPieces not in requests
+
+
+async def test_small_answer_is_stored_on_the_checking_nodes_of_one_data_centre(start_cluster):
+    cluster = await start_cluster(3)
+    cluster.stores[2].peers.health.adopt_view(build_view("abc", 2, round_trip_ms=0))
+    assert cluster.get_holdings(await MaintainedCluster(cluster).save_blob(20_000, node=2)) == {0: [1], 1: [1]}

@@ -8,14 +8,14 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from coframe.concurrency.timing import MIN_REQUEST_LAG_S
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.health import MIN_LINK_BYTES_PER_S
-from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, count_stripes
+from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import FindPieces, ReadChunk, Reply
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.scheduling import run_tasks
@@ -33,6 +33,8 @@ class MissingPiecesError(UnavailableError):
 
 async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
+    if (data := await _complete_local_shard(peers, blob)) is not None:
+        return data
     # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
     # and finds pieces that repair has recoded meanwhile.
     for verify in (False, True):
@@ -60,6 +62,18 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
         f"cannot rebuild the {blob.kind} blob {blob.digest}: {len(replies)} of {peers.node_count} nodes answered, "
         f"with {sum(map(len, holders.values()))} pieces"
     )
+
+
+async def _complete_local_shard(peers: PeerGroup, blob: BlobRef) -> memoryview | None:
+    """If this node has a shard, the others usually have theirs. A query of all nodes would cost more than the read."""
+    if blob.kind is BlobKind.SUBMISSION and blob.size >= MIN_CODED_SIZE:
+        with suppress(RefusalError):
+            reply, _ = await peers.send_request(peers.node_index, FindPieces(blob))
+            if len(reply.pieces) == 1 and not reply.pieces[0].is_full_copy:
+                others = set(peers.readable_nodes) - {peers.node_index}
+                data = await _Download(peers, reply.pieces[0], {peers.node_index}, others).read_blob()
+                return data if await run_compute_task(hash_bytes, data) == blob.digest else None
+    return None
 
 
 def _list_holders(replies: dict[int, Reply]) -> dict[Piece, set[int]]:

@@ -53,11 +53,19 @@ class CommitPiece(Message, frozen=True, tag=True):
     checksums: tuple[int, ...]
 
 
-class StorePiece(Message, frozen=True, tag=True):
+class MirroredPrefix(Message, frozen=True):
+    """The first ``size`` bytes of an upload, which a node has in its mirror."""
+
+    upload_key: Digest
+    size: Count
+
+
+class StorePiece(Message, frozen=True, tag=True, omit_defaults=True):
     """Begin, write and commit a piece of a single chunk in one round trip."""
 
     begin: BeginPiece
     checksum: int
+    prefix: MirroredPrefix | None = None  # The piece is a full copy, and the body has only the bytes after these.
 
 
 class DiscardPartialPiece(Message, frozen=True, tag=True):

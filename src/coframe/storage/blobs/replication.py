@@ -12,6 +12,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from coframe.concurrency.timing import TICK_S
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -24,6 +26,7 @@ from coframe.storage.blobs.messages import (
     CommitPiece,
     DiscardPartialPiece,
     GetStatus,
+    MirroredPrefix,
     Request,
     StorePiece,
     WriteChunk,
@@ -101,6 +104,7 @@ class Replication:
         read_stripe: StripeReader,
         may_use_reserve: bool,
         hold_permit: PermitHolder = lambda: nullcontext(lambda: None),
+        get_mirrored_prefix: Callable[[int], MirroredPrefix | None] = lambda _node_index: None,
     ) -> None:
         """``largest_piece`` has the most data shards that the write may use."""
         self._replicator = replicator
@@ -110,6 +114,7 @@ class Replication:
         self._read_stripe = read_stripe
         self._may_use_reserve = may_use_reserve
         self._hold_permit = hold_permit
+        self._get_mirrored_prefix = get_mirrored_prefix
         self._stripe_count = count_stripes(self._blob)
         self._transfers: dict[int, Transfer] = {}
         self._errors: dict[int, list[RefusalError]] = {}
@@ -194,6 +199,7 @@ class Replication:
                 health.is_avoided(node),
                 node not in self._transfers,
                 node not in regional_nodes,
+                is_submission and node not in health.view.checking_nodes,  # Their evaluators read a full copy locally.
                 node != self._peers.node_index,
                 health.view.get_round_trip_s(node),
                 self._replicator.transfer_counts[node],
@@ -352,13 +358,26 @@ class Replication:
         piece, transfer_id = transfer.piece, transfer.transfer_id
         if self._stripe_count == 1:
             request = StorePiece(BeginPiece(piece, transfer_id, self._may_use_reserve), checksum)
-            await self._send_request(transfer, request, chunk)
+            if not await self._complete_mirror(transfer, request, chunk):
+                await self._send_request(transfer, request, chunk)
             transfer.is_durable = True
         else:
             wire_checksum = None if self._peers.is_link_protected(transfer.node_index) else checksum
             write = WriteChunk(piece, transfer_id, stripe_index, wire_checksum, self._may_use_reserve)
             await self._send_request(transfer, write, chunk)
             transfer.checksums[stripe_index] = checksum
+
+    async def _complete_mirror(self, transfer: Transfer, request: StorePiece, chunk: memoryview) -> bool:
+        """Return whether the node has stored a full copy without receiving the bytes of its mirror again."""
+        if not transfer.piece.is_full_copy or (prefix := self._get_mirrored_prefix(transfer.node_index)) is None:
+            return False
+        try:
+            await self._send_request(transfer, replace(request, prefix=prefix), chunk[prefix.size :])
+        except RefusalError as error:
+            if error.reason is not Reason.OFFSET_MISMATCH:
+                raise
+            return False
+        return True
 
     async def _send_request(self, transfer: Transfer, request: Request, body: memoryview = EMPTY_BODY) -> bool:
         """Return whether the node reports that it has the piece."""

@@ -13,7 +13,15 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.file_io import run_disk_task
-from coframe.storage.blobs.messages import DiscardUpload, ListSegments, MirrorSegment, Ping, ReadSegment, Reply
+from coframe.storage.blobs.messages import (
+    DiscardUpload,
+    ListSegments,
+    MirroredPrefix,
+    MirrorSegment,
+    Ping,
+    ReadSegment,
+    Reply,
+)
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.segments import Segment, get_prefix_size, select_prefix
 from coframe.storage.blobs.space import WriteClass
@@ -113,7 +121,13 @@ class Mirror:
         self._upload_key = upload_key
         self._blob = blob
         self._failed_nodes = {self._peers.node_index}
+        self._stored_segments: list[tuple[int, Segment]] = []  # With the node that has acknowledged each.
         self._selection: asyncio.Task[int | None] | None = None
+
+    def get_prefix(self, node_index: int) -> MirroredPrefix | None:
+        """Return the start of the upload that the node has acknowledged, if any."""
+        size = get_prefix_size(select_prefix([item for item in self._stored_segments if item[0] == node_index]))
+        return MirroredPrefix(self._upload_key, size) if size else None
 
     def send_segments(self) -> None:
         segments, self.unsent_segments = self.unsent_segments, []
@@ -133,6 +147,7 @@ class Mirror:
                 data = await run_disk_task(exchange.working_copies.read_segment, self._upload_key, segment)
                 with suppress(RefusalError):
                     await self._peers.send_request(node_index, request, data)
+                    self._stored_segments.append((node_index, segment))
                     return
             if node_index not in self._failed_nodes:
                 self._failed_nodes.add(node_index)

@@ -66,11 +66,13 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
                 message = f"commit has {len(checksums)} checksums, expected {count_stripes(piece.blob)}"
                 raise RefusalError(Reason.MALFORMED_REQUEST, message)
             directory.commit_piece(piece, transfer_id, checksums)
-        case messages.StorePiece(begin, checksum):
+        case messages.StorePiece(begin, checksum, prefix):
             piece = begin.piece
             if (stripe_count := count_stripes(piece.blob)) != 1:
                 raise RefusalError(Reason.MALFORMED_REQUEST, f"the piece has {stripe_count} stripes, expected 1")
             if not directory.confirm_piece(piece):
+                if prefix is not None:
+                    body = directory.working_copies.complete_mirror(prefix.upload_key, piece.blob, prefix.size, body)
                 _check_chunk(piece, directory.node_index, 0, body, checksum)
                 directory.store_chunk(piece, begin.transfer_id, body, checksum, begin.may_use_reserve)
         case messages.DiscardPartialPiece(piece, transfer_id):

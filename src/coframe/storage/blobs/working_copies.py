@@ -81,7 +81,22 @@ class WorkingCopies:
 
     def read_range(self, upload_key: str, start: int, output: memoryview) -> None:
         """Fill ``output``. Raises ``IntegrityError`` for a damaged segment, and ``OFFSET_MISMATCH`` for a gap."""
-        directory, end = self._uploads_directory / upload_key, start + len(output)
+        self._read_range(self._uploads_directory / upload_key, start, output)
+
+    def complete_mirror(self, upload_key: str, blob: BlobRef, prefix_size: int, suffix: memoryview) -> memoryview:
+        """Return the verified blob: ``prefix_size`` bytes of the mirror, then ``suffix``. Else ``OFFSET_MISMATCH``."""
+        if prefix_size + len(suffix) == blob.size:
+            data = allocate_buffer(blob.size)
+            data[prefix_size:] = suffix
+            with suppress(IntegrityError):
+                self._read_range(self._mirrors_directory / upload_key, 0, data[:prefix_size])
+                if hash_bytes(data) == blob.digest:  # Another stream of the site may have mirrored other bytes.
+                    self._remove_directory(self._mirrors_directory / upload_key)
+                    return data
+        raise RefusalError(Reason.OFFSET_MISMATCH, f"the mirror lacks the first {prefix_size} bytes of {blob.digest}")
+
+    def _read_range(self, directory: Path, start: int, output: memoryview) -> None:
+        end = start + len(output)
         segments = [segment for segment in _list_segments(directory) if segment.start < end and segment.end > start]
         with suppress(FileNotFoundError):
             if not list_gaps(segments, start, end):
