@@ -15,16 +15,17 @@ CHECKING_NODES = (0, 1, 2, 3)
 
 
 @pytest.mark.parametrize(
-    ("round_trips_ms", "expected"),
+    ("round_trips_ms", "preferred_nodes", "expected"),
     [
-        ((71, 72, 1, 3, 250), ((2, 3), (0, 1), (4,))),
-        ((150, 151, 250, 252, 1), ((4,), (0, 1), (2, 3))),
-        ((110, 112, 180, 181, 100), ((0, 1), (4,), (2, 3))),
-        ((math.inf, 2, math.inf, math.inf, 150), ((1,), (4,), (0, 2, 3))),
+        ((71, 72, 1, 3, 250), (), ((2, 3), (0, 1), (4,))),
+        ((150, 151, 250, 252, 1), (), ((4,), (0, 1), (2, 3))),
+        ((150, 151, 250, 252, 1), CHECKING_NODES, ((0, 1), (2, 3), (4,))),
+        ((110, 112, 180, 181, 100), (), ((0, 1, 4), (2, 3))),
+        ((math.inf, 2, math.inf, math.inf, 150), CHECKING_NODES, ((1,), (4,), (0, 2, 3))),
     ],
 )
-def test_nodes_are_grouped_by_distance_and_then_by_checking_region(round_trips_ms, expected):
-    assert group_nodes([value / 1000 for value in round_trips_ms], CHECKING_NODES) == expected
+def test_nodes_are_grouped_by_preference_and_then_by_distance(round_trips_ms, preferred_nodes, expected):
+    assert group_nodes([value / 1000 for value in round_trips_ms], preferred_nodes) == expected
 
 
 @pytest.mark.parametrize("rank_step", [1, 2, 3])
@@ -37,15 +38,15 @@ def test_one_regions_sites_spread_evenly_over_each_tier(rank_step):
 
 def set_distances(nodes, round_trips_s):
     for node, round_trip_s in zip(nodes, round_trips_s, strict=True):
-        node.round_trip_s, node.reply_headers = round_trip_s, {CHECKING_NODES_HEADER: "0,1,2"}
+        node.round_trip_s, node.reply_headers = round_trip_s, {CHECKING_NODES_HEADER: "0,1"}
 
 
-async def test_site_sends_its_round_to_the_nearest_node_on_warm_connections(pool, nodes, create_site):
-    set_distances(nodes, (0.5, 0.5, 0))
+async def test_site_downloads_from_the_nearest_node_and_uploads_to_the_nearest_checking_one(pool, nodes, create_site):
+    set_distances(nodes, (0.8, 0.3, 0))
     async with create_site(rank=0) as site:
         assert (await run_audited_round(pool, site)).revision == 1
         await wait_until(lambda: "/v1/time" in nodes[2].targets)
-    assert [any("/payload" in target for target in node.targets) for node in nodes] == [False, False, True]
+    assert [any("/payload" in target for target in node.targets) for node in nodes] == [False, True, False]
     assert nodes[2].count_downloads({pool.revisions[0].weights.digest, pool.revisions[1].update.digest}) == 2
 
 

@@ -39,6 +39,7 @@ class Connection(ClientState):
         self._node_order: list[int] = []
         self._tiers: Tiers = ()  # Those that ``_node_order`` follows.
         self._moved_at = 0.0
+        self._is_uploading = False
         self._warned_at = float("-inf")
         self.lasting_failure = asyncio.Event()  # Set at each retry of an operation that fails for LASTING_FAILURE_S.
         self.node_urls = tuple(credentials.identity.node_urls)
@@ -68,8 +69,14 @@ class Connection(ClientState):
         self._node_order = order_nodes(self._tiers, rank)
         self.return_to_first_node()
 
+    def set_uploading(self, is_uploading: bool) -> None:
+        """Use the nearest checking node for a submission, and otherwise the nearest of all nodes."""
+        self._is_uploading = is_uploading
+        self._follow_distances()
+
     def _get_tiers(self) -> Tiers:
-        tiers, node_count = self.monitor.distances.tiers, len(self.node_urls)
+        distances, node_count = self.monitor.distances, len(self.node_urls)
+        tiers = distances.upload_tiers if self._is_uploading else distances.tiers
         # A client that shares the monitor may know another list of nodes.
         return tiers if sum(map(len, tiers)) == node_count else (tuple(range(node_count)),)
 

@@ -12,15 +12,16 @@ Tiers = tuple[tuple[int, ...], ...]
 """Groups of equally good nodes, the best first."""
 
 
-def group_nodes(round_trips_s: Sequence[float], checking_nodes: Collection[int]) -> Tiers:
-    """Group the nodes by distance. At a similar distance, a node of a checking region saves a transfer of the delta."""
+def group_nodes(round_trips_s: Sequence[float], preferred_nodes: Collection[int] = ()) -> Tiers:
+    """Group the nodes by distance. Those of ``preferred_nodes`` that have answered come before all others."""
     tiers: list[tuple[int, ...]] = []
     remaining = list(range(len(round_trips_s)))
     while remaining:
-        nearest_s = min(round_trips_s[index] for index in remaining)
+        preferred = [index for index in remaining if index in preferred_nodes and round_trips_s[index] < math.inf]
+        candidates = preferred or remaining
+        nearest_s = min(round_trips_s[index] for index in candidates)
         limit_s = nearest_s * (1 + SIMILAR_ROUND_TRIP_FRACTION) + SIMILAR_ROUND_TRIP_S
-        similar = [index for index in remaining if round_trips_s[index] <= limit_s]
-        tiers.append(tuple([index for index in similar if index in checking_nodes] or similar))
+        tiers.append(tuple(index for index in candidates if round_trips_s[index] <= limit_s))
         remaining = [index for index in remaining if index not in tiers[-1]]
     return tuple(tiers)
 

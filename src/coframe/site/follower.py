@@ -217,6 +217,7 @@ class PoolFollower:
         """Return None if a download has outlasted the round's deadline, so that the caller polls the round again."""
         record, deadline = signed.message, time.monotonic() + status.remaining_ms / 1000
         entry = await self._load_roster_entry(record)
+        self.pool.connection.set_uploading(False)
         await self.pool.connection.monitor.distances.wait_for_first_pass()
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
@@ -227,6 +228,7 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
             if is_behind and time.monotonic() > deadline:
                 return None
+            self.pool.connection.set_uploading(True)  # The connection is then opened during the training.
         self._returned_record = record
         return Round(signed, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
 
@@ -281,6 +283,7 @@ class PoolFollower:
 
         ``on_recovery`` is awaited whenever the pool resumes with the round still open. Raises ``RoundAbandonedError``.
         """
+        self.pool.connection.set_uploading(False)
         self.pool.connection.return_to_first_node()
         if self.store.state.record_epoch is UNSET and (epoch := self.witness.get_epoch()) is not None:
             await self.store.update_state(record_epoch=epoch)
