@@ -384,6 +384,7 @@ class SiteClient(PoolFollower):
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
         self._submission_epoch = self.witness.get_epoch()
+        self.pool.connection.set_uploading(True)
         status = await self.pool.submit_payload(submission.commitment, submission.payload, before_chunk)
         commitment = submission.commitment.message
         expected = Receipt(commitment.round_number, commitment.participant, hash_message(commitment))

@@ -66,13 +66,16 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
 
 async def _complete_local_shard(peers: PeerGroup, blob: BlobRef) -> memoryview | None:
     """If this node has a shard, the others usually have theirs. A query of all nodes would cost more than the read."""
-    if blob.kind is BlobKind.SUBMISSION and blob.size >= MIN_CODED_SIZE:
+    if blob.kind is not BlobKind.SUBMISSION or blob.size < MIN_CODED_SIZE:
+        return None
+    replies = await peers.query_nodes(FindPieces(blob), [peers.node_index], timeout_s=MIN_REQUEST_LAG_S)
+    pieces = list(_list_holders(replies))
+    if len(pieces) == 1 and not pieces[0].is_full_copy:
         with suppress(RefusalError):
-            reply, _ = await peers.send_request(peers.node_index, FindPieces(blob))
-            if len(reply.pieces) == 1 and not reply.pieces[0].is_full_copy:
-                others = set(peers.readable_nodes) - {peers.node_index}
-                data = await _Download(peers, reply.pieces[0], {peers.node_index}, others).read_blob()
-                return data if await run_compute_task(hash_bytes, data) == blob.digest else None
+            others = set(peers.readable_nodes) - {peers.node_index}
+            data = await _Download(peers, pieces[0], {peers.node_index}, others).read_blob()
+            if await run_compute_task(hash_bytes, data) == blob.digest:
+                return data
     return None
 
 
