@@ -69,7 +69,7 @@ class NodeDistances:
 
     def _update_tiers(self) -> None:
         self.tiers: Tiers = (tuple(range(len(self._node_urls))),)
-        self.upload_tiers = self.tiers
+        self.upload_tiers: Tiers = self.tiers
         if self.is_measured.is_set():
             round_trips_s = [min(self._samples[url], default=math.inf) for url in self._node_urls]
             # Any other node would send the delta to both checking regions, and wait for both at each step.

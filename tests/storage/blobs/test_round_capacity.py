@@ -28,7 +28,7 @@ async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, 
     peers = SimpleNamespace(record_capacity=results.put_nowait, has_capacity=True)
     records = SimpleNamespace(get_config=AsyncMock(return_value=config))
     runtime = Mock(blobs=cluster.stores[0], settings=Mock(storage=cluster.stores[0].options))
-    opener = Opener(runtime, Mock(), Mock(), records, peers, Mock())
+    opener = Opener(runtime, Mock(), Mock(), records, Mock(), Mock(), peers, Mock())
     opener._settings, opener._sites = Mock(), {"north": Mock()}
     assert await run_until_first(opener._follow_capacity(), results.get()) is expected
 
