@@ -61,6 +61,18 @@ All seven are fixed, and each test failed before its fix.
 | Revisions show no floor plan (expected failure) | The same body, which passes | It tries one method. `test_weights_do_not_show_the_floor_plans` fails, so the leak is open. |
 | The case script of the paused API worker | A copy | It differs only in tolerating that the resumed process is gone |
 
+## A second reading of five later changes
+
+This reading is a model's too, and it wrote none of these changes.
+
+| Change | Finding | Now |
+|---|---|---|
+| `ad86742e`, `test_stored_backups.py`: the upgrade on a snapshot may fail once | As strict. It must print the root's fingerprint, only beside a running site, and the final assertion is unchanged. | Its twin skips the command's inspection, which a recovery now refuses before the keys change |
+| `7b156c1f`, `test_recovery.py`: the second disk is wiped later | It reaches the state that it names. But no test was left in which two of five nodes lose their disks at once. | `test_two_of_five_nodes_lose_their_disks_at_once_and_rejoin_in_turn`, which passes |
+| `test_resumed_answers.py`, deleted | `test_resumed_transfers.py` has both tests, and also bounds the bytes. Only the case of a node that ignores the offset is gone, and no such node can run. | Unchanged |
+| `test_checkpoints.py`, deleted | The sizes are tested in `test_log_entries.py`, and nothing is merged any more. A wrong key, a changed ciphertext and the upload limit had no test for log entries. | Two tests in `test_log_entries.py`, which pass |
+| `test_changing_trace.py`: four tests deleted | Three are of seed files, which no longer exist. The fourth repaired a changed manifest in a round without checksums, which only 0.3.0 left. Restored, it fails: the site refuses the next challenge. | Not restored, since no round of 0.3.0 can continue |
+
 ## Still weaker
 
 - `test_site_errors.py` compares the daemon's report with `site evaluate` within 3%, not exactly, since only the daemon still samples.

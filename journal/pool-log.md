@@ -69,6 +69,5 @@ A snapshot of 400 members is 115 kB, of which 40 kB is content, and one of 4,000
 - Between the upgrade and the next revision, an enrolled site that has stolen the earlier shared key can forge a later header of the old format.
 - Appends are serial: 10 to 19 ms a join here, and at least one commit each between regions. A roster file enrolls 500 members in one entry, but each site's own join is one.
 - A site sees that members changed and roughly how many at once. An outcome's padding hides the standings of about half of the sites, and beyond that shows their count in blocks.
-- A round that continues on disks which lost its slots keeps its secret, so a site can get a second draw of challenges in that one round.
-- If current metadata meets disks that all lack the last report or the head's weights, the pool resumes but opens no round. It needs a restore.
+- A round that continues on disks which lost its slots keeps its secret, so a site can get a second draw of challenges in that one round. [The limits](recovery-limits.md) have their own entry.
 - A damaged member or settings record is not rebuilt from the log while the node runs, although the log has it.

@@ -37,11 +37,27 @@ No schedule forked, and 6 reported another violation. `python -m tests.determini
 | 500005413, 500008320, 500009562, 500019449 | The report omits a delta that has a receipt. | Each stalls a node's metadata during the recovery. In the first, which I traced, the witness's long poll waits for that node to store its reply, so the site learns the new epoch after the simulator's deadline of 3 s and does not upload again. |
 | 500003375, 500003560 | A command fails with `NOT_FOUND`. | A restore loses the configuration between its upload and the change of the settings. |
 
-Both are open. The poll should end when the epoch changes, even while its reply is being stored.
+The poll now ends when the pool resumes, even while its reply is being stored, and the first four seeds pass with only that change. A change of the settings now uploads again after `NOT_FOUND`.
+Any change of the code moves a seed's timing, so `test_scripted_outages.py` forces both orders of events instead.
+
+## The chain went backward, and the checker could not see it
+
+A test on real processes listed revisions 0 and 1 directly after `pool reconcile` had reported revision 2. A site learns that an entry is final only with the next entry, so a recovery often adopts a head without knowing that it was served.
+The nodes withheld it until W sites had acknowledged the new epoch, and meanwhile answered with the revision before it. During the recovery itself they listed the chain of their old disks.
+
+The checker looked at the metadata and at sites, which remember their head. It had no client without state. With one that reads the head, the revisions or the results at each change of the mode, 53 of 100 schedules failed.
+
+| Option | Result |
+|---|---|
+| `pool reconcile` waits for the acknowledgments | Repairs the test, and no other client |
+| Treat each recovered head as final | The nodes would sign a revision that only one site holds, and that a second recovery can replace |
+| **The three reads are `unavailable` until the head is final again** | Chosen. R is at least W, so the sites that have just promised suffice. A head that a discontinuity keeps is final at once, since the root key has signed its hash. |
+
+The price is that `replay` and `pool export` need a finished recovery. Six tests had relied on reading a recovering pool.
 
 ## What it does not cover
 
 - etcd is one store, so no two runs of the nodes are live at once. Only the model has that. Founding and the guard against a minority of old disks are outside it too.
-- Every node is assumed to have its copy of the records and the weights before a rollback. Without that, a pool can resume and lack its roster or its last report; it then needs a restore.
+- The first round's report is assumed to be on every node once a second round has ended.
 - The sites repeat their round as `SiteClient` does, but are not that class. `tests/site/test_witness.py` and `tests/node/cluster/` run the real one.
-- No snapshot from before a discontinuity starts after it, and an administrator's command has always seen the first appointment. Both are [known limits](witness-quorums.md#what-remains).
+- No snapshot from before a discontinuity starts after it, and an administrator's command has always seen the first appointment. Both are [known limits](recovery-limits.md).

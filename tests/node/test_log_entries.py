@@ -23,14 +23,17 @@ from coframe.node.recovery.procedure import Recovery, read_awaited_witnesses
 from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
 from coframe.node.recovery.restore import continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
+from coframe.node.settings import build_address
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
 from coframe.node.state.membership import Membership
+from coframe.node.state.node_set import fetch_node_set, request_node_set
 from coframe.node.state.reader_records import list_reader_changes
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.events import Event, EventKind
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Standing
+from coframe.protocol.nodes import NodeSet
 from coframe.protocol.pool_log import MAX_SEGMENT_SIZE, LogHead, LogSegment, WitnessReport, check_segment
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import SigningKey
@@ -194,6 +197,17 @@ async def test_revocation_during_a_recovery_applies_at_once_and_to_the_adopted_l
     resumed = await resume_pool(old_store)
     assert await resumed.get_member(SITE.name) == replace(SITE, public_key="4" * 64, is_revoked=True)
     assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery replays no node set")
+async def test_removal_of_nodes_outlives_a_rollback(create_store, store, ledger):
+    old_store = await create_store("old", await store.get_prefix(""))
+    node_set = NodeSet.build_initial(tuple(build_address(f"node-{index}.example", 7400) for index in range(3)))
+    await request_node_set(ledger.log, node_set, node_set.request_target(node_set.nodes[:1]))
+    await begin_recovery(old_store)
+    await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
+    await resume_pool(old_store)
+    assert await fetch_node_set(old_store) == await fetch_node_set(store)
 
 
 async def test_adopted_log_replaces_an_abandoned_suffix(create_store, store, ledger):

@@ -137,6 +137,19 @@ class Script(RecoverySchedule):
         results = await self._start_command(PoolClient.list_results)
         assert all(signed.message.skip is None for signed in results[:head_number])
 
+    async def read_the_secret_of_a_skipped_round(self) -> None:
+        await self.publish_revisions()
+        for site in self._sites:
+            site.stop()
+        await self.wait_until(lambda: self._checker.round_state.result.skip is not None)
+        number, client = self._checker.round_state.result.round_number, create_client(self._pool, "site0")
+        extract = self._reader.start_task(client.get_report_extract(number))
+        await asyncio.sleep(10)
+        assert not extract.done()  # A rollback could continue the round, whose challenges the secret fixes.
+        self._sites[1].start()
+        await self.wait_until(extract.done)
+        assert extract.result().record.round_number == number
+
     async def roll_back_before_the_first_appointment(self) -> None:
         await self._start_command(PoolClient.get_member)
         snapshot = take_snapshot(self._pool)
@@ -219,6 +232,10 @@ def test_change_of_the_settings_uploads_a_configuration_again_that_a_restore_has
 @pytest.mark.parametrize("name", ["report", "roster", "config", "weights"])
 def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(name, is_round_open):
     run_script(partial(Script.lose_blob, name=name, is_round_open=is_round_open), node_count=3)
+
+
+def test_site_gets_the_secret_of_a_skipped_round_only_once_its_end_is_final():
+    run_script(Script.read_the_secret_of_a_skipped_round)
 
 
 def test_start_without_the_blob_volumes_discards_no_round():

@@ -55,6 +55,12 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         )
 
 
+async def authorize_secret(context: ApiContext, round_number: int) -> None:
+    """If a rollback reopened the round, a site with its secret could search for a forgery that passes the audit."""
+    if round_number > (await context.ledger.find_final_head(context.view.state)).round_number:
+        await context.ledger.log.require_final_tail()
+
+
 async def _may_be_submitted(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:
     """Return False only for the report, weights or update of the blob's round."""
     if blob.kind is BlobKind.SUBMISSION:
@@ -90,6 +96,7 @@ async def _is_readable_round_blob(context: ApiContext, state: RoundState, member
     if not config.has_open_deltas:
         return False
     if blob not in ended.submitted_blobs:
+        await authorize_secret(context, blob.round_number)
         return blob == ended.result.report and ended.open_report is ended.report
     await context.delta_reads.record_read(member, blob.round_number)
     return True

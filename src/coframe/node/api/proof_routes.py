@@ -1,6 +1,7 @@
 """Endpoints that let a site check a round without other sites' data: its own entries, readers and cosignatures."""
 
 from coframe.formats import get_round_format
+from coframe.node.api.blob_access import authorize_secret
 from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import DeltaReader, RosterEntry
@@ -86,7 +87,9 @@ async def prove_receipt(call: Call, member: Member) -> ReportProof | EntryProof:
 
 
 async def get_report_extract(call: Call, member: Member) -> ReportExtract:
-    return build_extract(await _get_report_index(call), member.name)
+    index = await _get_report_index(call)
+    await authorize_secret(call.context, call.get_count("round_number"))
+    return build_extract(index, member.name)
 
 
 async def get_open_report(call: Call, member: Member) -> RoundReport:
@@ -95,6 +98,7 @@ async def get_open_report(call: Call, member: Member) -> RoundReport:
     ended = await records.get_ended_round(await _get_state_after_round(call), round_number)
     if not (await records.get_config(ended.report.record.config)).has_open_deltas:
         raise RefusalError(Reason.FORBIDDEN, f"round {round_number} has restricted deltas, so no site reads its report")
+    await authorize_secret(call.context, round_number)
     return ended.open_report
 
 

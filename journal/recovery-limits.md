@@ -1,0 +1,40 @@
+# What a recovery can and cannot repair
+
+The [pool log](pool-log.md) left eight known forks, wrong results and stalls, most without a test. Each now has a fix, or an expected failure.
+The scripts are in `tests/deterministic/recovery/test_scripted_outages.py`. The rejected options were reasoned, not run.
+
+## Fixed
+
+**Current metadata beside old blobs.** The recovery compared only metadata, so it resumed a pool that lacked its last report, its roster or its head's weights, and no round opened.
+It now reads the blobs that the next step needs. If one is missing, it takes the path of a restore: the sites return the weights, the log has the configuration, and a round without its report or roster is lost.
+A restart pays one read of those blobs for each plan; that was not timed. Six scripts stall without the check.
+
+- My first version checked the roster of an open round only. An opening does not store a roster again that the last report names, so a paused pool still stalled.
+- It would also have turned a start with unmounted volumes into the loss of every round, whose blobs collection then deletes. So disks that lack even the first report are left alone, unless at most one round has ended.
+- Appending one placeholder round instead would rewrite nothing. But sites would wait for an outcome that no node can build, and every later backup would fail.
+
+**Two revisions with one number at the upgrade.** The nodes asked the sites only for later headers. They now ask from the head's number on. A different header there means that the earlier release forked, and nothing says which side is right,
+so the pool stays read-only and says so. The administrator starts it from other disks, or signs a discontinuity.
+
+**`replay` and `pool export` during a recovery** are [refused](recovery-simulation.md#the-chain-went-backward-and-the-checker-could-not-see-it).
+
+**The secret of a skipped round.** I found this one while reasoning about the second draw below. A skip does not wait for finality, and a site could fetch its report's extract, which has the round's secret.
+If a rollback then reopened the round, that site could search offline for a forgery that passes. The secret is now withheld until the round's end is final. The outcome itself still does not wait.
+
+## Inherent
+
+In each row, every participant that is online observes the same in both situations, and the ordinary one must not need the root key.
+
+| Limit | The ordinary situation that looks the same | What closing it would cost |
+|---|---|---|
+| Disks from before the first sites ran start a second chain | A restart while an invited site has not joined yet | A discontinuity after each such restart, which would name the fork and not prevent it. Any command of the administrator after the first appointment ends the risk. |
+| Disks from before a discontinuity resume with the abandoned sites | A restart with those sites | The administrator's answer to every restart |
+| A forger whose slot is lost draws again | A site that commits for the first time after a restart | A final log entry for each commitment, which is traffic quadratic in the sites, or the open round at each restart. New challenges for each epoch would make honest sites answer twice, which leaks their data. |
+| A site with a stolen disk forges a header of 0.4.0 | An upgrade from a stale disk | The revisions that only sites hold. The earlier release had one key, on every disk. |
+| A second node of three crashes before the first one's voter is removed, and the pool waits | The second node was rolled back, and only the first has a receipt | Resuming would lose reports and receipts that waiting keeps. [The options](restart-beside-absent-node.md) |
+
+## Open
+
+**A rollback undoes `remove-node`.** The log has the event, and no node set. Replaying the request is one conditional write, and I did not build it, for two reasons.
+`pool reconcile` certifies the returned nodes' keys, and a pool that then shrinks to one region opens no round until the root key has signed again. So the removal would have to run inside that command.
+And a restore starts the node set at generation 0, so an old removal could shrink a pool that was restored with more nodes on purpose. Nothing is lost meanwhile: the pool runs on the nodes that its operator started.
