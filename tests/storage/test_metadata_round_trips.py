@@ -2,12 +2,13 @@
 
 import asyncio
 import ssl
+from base64 import b64encode
 from contextlib import aclosing
 
 import pytest
 
 from coframe.storage.metadata import ValuePrefix, gateway
-from coframe.storage.metadata.checksums import ChecksumStore
+from coframe.storage.metadata.checksums import ChecksumStore, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
 
 
@@ -22,7 +23,7 @@ async def test_prefix_comparison_reads_only_the_local_member(client, monkeypatch
 
     async def record_call(_gateway, method, request, _timeout_s):
         calls.append((method, request.get("serializable", False)))
-        return {"succeeded": True}
+        return {"succeeded": True, "kvs": [{"value": b64encode(append_checksum("round", b"open 1"))}]}
 
     monkeypatch.setattr(gateway.EtcdGateway, "call_once", record_call)
     assert await ChecksumStore(EtcdStore(client)).transact({"round": ValuePrefix(b"open")}, {"slot": b"saved"})

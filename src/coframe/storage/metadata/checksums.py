@@ -8,7 +8,14 @@ from dataclasses import replace
 import xxhash
 
 from coframe.protocol.errors import IntegrityError, UnavailableError
-from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, ValuePrefix, WatchEvent
+from coframe.storage.metadata.store import (
+    KeyRange,
+    MetadataStore,
+    Transaction,
+    ValuePrefix,
+    WatchEvent,
+    matches_expected,
+)
 
 STAGE_KEY = "checksum_stage"
 COMPLETE_STAGE = b"2"  # Every value has a checksum. A store of an earlier release may have another stage, or none.
@@ -145,7 +152,10 @@ class ChecksumStore(MetadataStore):
             # A prefix also matches a damaged value, on a member that has therefore missed the write of a later one.
             # Only this node's member gives the transaction's outcome, so only its copy needs the check.
             if isinstance(value, ValuePrefix):
-                await self.get_local(key)
+                # The backend would take the checksum for the rest of a value that equals the prefix.
+                is_match = matches_expected(await self.get_local(key), value)
+                if not is_match and not matches_expected(await self.get(key), value):
+                    return False
         expected = {
             key: value if value is None or isinstance(value, ValuePrefix) else append_checksum(key, value)
             for key, value in transaction.expected.items()
