@@ -54,4 +54,4 @@ large organization √k times their weight, which is control for sites. The pool
 A site cannot check that a quorum had enough organizations: any signed count would tell it when a site of a large organization is absent. It checks the number of deltas, and leaves the rest to the auditors.
 The administrator says who belongs together, so none of this protects against an administrator.
 
-The rules are 66 lines in `protocol/organizations.py`. Three copies of the quorum's comparison and three of the roster's selection became one each.
+The rules are 68 lines in `protocol/organizations.py`. Three copies of the quorum's comparison and three of the roster's selection became one each.

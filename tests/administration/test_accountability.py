@@ -14,14 +14,16 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.members import Standing
 from coframe.site.agent import poll_pool
 from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.readers import load_reader_history
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, read_history
-from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
+from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 from tests.administration.test_delta_access import is_readable
+from tests.administration.test_organizations import FULL_WEIGHT_GATES, run_round_without
 from tests.node.api_pool import expect_refusal
 
 pytestmark = pytest.mark.slow
@@ -32,7 +34,7 @@ SITES = ["site-north", "site-south"]
 @pytest.fixture
 def pool(tmp_path: Path) -> Iterator[LivePool]:
     with start_pool(tmp_path, create_definition(20, 1)) as pool:
-        pool.run_command("configure", *OPEN_GATES)
+        pool.run_command("configure", *FULL_WEIGHT_GATES)
         yield pool
 
 
@@ -157,10 +159,11 @@ def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(po
     assert [item.is_accepted for item in listed.submissions] == [True, True]
     run_declined_round(pool, "the auditor 'Audit Partners' could read the delta")
     assert "laxer" in apply_readers(pool, "admin", "Audit Partners")
-    accepted = pool.run_round()
-    assert accepted.standings == {} and all(item.is_accepted for item in accepted.submissions)
+    filled, accepted = run_round_without(pool, SITES[0]), pool.run_round()
+    assert listed.submissions[0].payload in filled.list_fill_blobs()
+    assert filled.standings == {SITES[0]: Standing(1, 0, 4, 8)}  # Its failed audit is its only offense.
 
-    for report, expected in ((unlisted, True), (listed, False), (accepted, not accepted.list_fill_blobs())):
+    for report, expected in ((unlisted, True), (listed, False), (filled, False), (accepted, True)):
         for blob in report.list_submitted_blobs():  # The update less the other site's delta would be the listed one.
             assert is_readable(pool, auditor, blob) is expected and is_readable(pool, pool.admin_directory, blob)
     assert is_readable(pool, directory, listed.submissions[0].payload)

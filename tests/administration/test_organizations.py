@@ -23,6 +23,9 @@ from tests.administration.live_pool import (
 
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("organizations")]
 
+FULL_WEIGHT_GATES = OPEN_GATES + [
+    f"--set=gates.{gate}{suffix}_limit=inf" for gate in ("shrinkage", "contraction") for suffix in ("", "_full_weight")
+]
 ACME_SITES = ["acme-1", "acme-2", "acme-3"]
 
 
@@ -32,7 +35,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
         for name, organization in zip(ACME_SITES, ["Acme AG", "ACME AG", "acme  ag"], strict=True):
             pool.open_site(name, pool.add_member(name, "--organization", organization))
         pool.add_site("beta")
-        pool.run_command("configure", *OPEN_GATES)
+        pool.run_command("configure", *FULL_WEIGHT_GATES)
         yield pool
 
 
@@ -96,6 +99,8 @@ def test_site_reads_nothing_of_another_organization(pool: LivePool, reports: lis
 
 
 def test_quorum_and_limit_count_organizations(pool: LivePool, reports: list[RoundReport], tmp_path) -> None:
+    live_round = pool.run_json_command("status")["round"]
+    assert (live_round["accepted_count"], live_round["accepted_organization_count"]) == (3, 2)
     members = {item["name"]: item["organization"] for item in pool.run_json_command("members")}
     assert (members["acme-1"], members["acme-3"], members["beta"]) == ("Acme AG", "Gamma", "beta")
     with pytest.raises(CoframeError, match="until 4 organizations have joined; the pool has 3"):

@@ -150,6 +150,12 @@ class LiveRound(Struct, frozen=True):
     next_opening_at_s: float | None
     is_skipped: bool = False  # It ended without a revision.
     absent_count: int = 0  # Of ``absent_sites``, which is empty for a viewer.
+    accepted_organization_count: int | None = None  # What the quorum counts. None if each site is its own.
+
+    @property
+    def quorum_description(self) -> str:
+        count = self.accepted_organization_count
+        return f"quorum {self.quorum}" if count is None else f"{count} of the quorum's {self.quorum} organizations"
 
     @property
     def description(self) -> str:

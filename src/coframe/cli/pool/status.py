@@ -26,7 +26,7 @@ def show_status(credentials: Path, as_json: bool) -> None:
     if (live := status.round) is not None and live.phase != "ended":
         click.echo(
             f"Round {live.number} is {live.description}, and opened at {format_time(live.opened_at_s)}: "
-            f"{live.accepted_count} of {live.roster_size} sites accepted (quorum {live.quorum}), "
+            f"{live.accepted_count} of {live.roster_size} sites accepted ({live.quorum_description}), "
             f"{live.uploading_count} uploading, {live.auditing_count} in audit, {sum(live.refusals.values())} refused."
         )
         if live.absent_sites:

@@ -408,7 +408,9 @@ async def _read_live_round(
     outcomes = Counter(item.outcome for item in contributions)
     # After a restore, the roster of the real record of the last round may be lost. That of its report is stored.
     report = latest_report if state.phase == "ended" else None
-    roster = (await context.records.get_roster((report.record if report else record).roster)).public_keys
+    stored_roster = await context.records.get_roster((report.record if report else record).roster)
+    roster, affiliations = stored_roster.public_keys, stored_roster.affiliations or {}
+    accepted = [item.site for item in contributions if item.outcome in ("accepted", "damped", "unused")]
     times = await fetch_round_times(control, context.runtime.settings.node_index)
     closes_at_ms = next_opening_at_ms = None
     if times is not None and times.round_number == record.round_number:
@@ -425,7 +427,8 @@ async def _read_live_round(
         roster_size=len(roster),
         uploading_count=outcomes["uploading"],
         auditing_count=outcomes["in audit"],
-        accepted_count=outcomes["accepted"] + outcomes["damped"] + outcomes["unused"],
+        accepted_count=len(accepted),
+        accepted_organization_count=len({affiliations.get(site, site) for site in accepted}) if affiliations else None,
         refusals=dict(Counter(item.reason for item in contributions if item.reason)),
         absent_sites=sorted(roster.keys() - {item.site for item in contributions}),
         opened_at_s=state.opened_at_ms / 1000,
