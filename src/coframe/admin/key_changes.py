@@ -26,6 +26,7 @@ from coframe.protocol.key_changes import (
     build_first_root,
     build_next_chain,
 )
+from coframe.protocol.key_offers import is_offer_authentic
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, merge_signatures
 from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, Checkpoint, RootStatement, TrustChain
@@ -36,9 +37,13 @@ POLL_INTERVAL_S = 0.05
 
 
 async def fetch_key_status(client: PoolClient) -> KeyStatus:
+    """Return the status without the offers that their nodes have not signed. Without TLS, nothing proves that."""
     status = await client.request("GET", KEYS_PATH, KeyStatus)
     client.credentials.trust_store.adopt_chain(status.chain)
-    return status
+    chain = client.trust_root.chain
+    authority = chain.key_set.message.api_authority if chain else client.credentials.identity.ca_certificate
+    offers = tuple(item for item in status.pending_offers if authority is None or is_offer_authentic(item, authority))
+    return msgspec.structs.replace(status, pending_offers=offers)
 
 
 async def request_node_keys(client: PoolClient, node_indices: Collection[int]) -> str:
@@ -165,8 +170,9 @@ async def rotate_node_keys(client: PoolClient, root_key_path: Path, node_indices
         keys = await _collect_new_keys(client, indices)
         if missing := sorted(indices - keys.keys()):
             raise CoframeError(
-                f"nodes {missing} generated no key within {OFFER_TIMEOUT_S:g} s, so no key was changed. Start them, or "
-                "name the other nodes with --node, and revoke a lost node's key with `coframe pool revoke-node-key`"
+                f"nodes {missing} generated no key within {OFFER_TIMEOUT_S:g} s, so no key was changed. Start them, "
+                "with their keys/ from the pool directory if they have missed `rotate-api-authority`. Or name the "
+                "other nodes with --node, and revoke a lost node's key with `coframe pool revoke-node-key`"
             )
         return await session.apply_change(KeySetChange(keys))
 

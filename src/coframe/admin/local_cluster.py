@@ -248,7 +248,7 @@ class LocalCluster:
         )
         with suppress(UnavailableError):
             async with PoolClient(credentials, ClientOptions(retry_timeout_s=PROBE_TIMEOUT_S)) as client:
-                await update_node_certificates(client, root_key_path)
+                await update_node_certificates(client, root_key_path, min_node_count=self.node_count)
         return True
 
     def describe_failure(self, node_index: int, problem: str) -> CoframeError:

@@ -6,7 +6,9 @@ from pathlib import Path
 
 from coframe.admin.key_changes import fetch_key_status, needs_checkpoint, open_root_session, request_node_keys
 from coframe.client.transport import PoolClient
-from coframe.protocol.key_changes import KeySetChange, KeyStatus
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_changes import KeySetChange, KeyStatus, get_default_region
+from coframe.protocol.trust import KeySet
 
 
 async def require_root_key(client: PoolClient, root_key_path: Path) -> None:
@@ -26,12 +28,29 @@ def _plan_change(status: KeyStatus, regions: Mapping[int, str]) -> KeySetChange 
     return KeySetChange(keys, regions, node_count=status.node_count)
 
 
+def _check_change(key_set: KeySet, change: KeySetChange, min_node_count: int | None) -> None:
+    """One node has reported the node count. Its host must gain no second region, nor become the only one."""
+    for index, region in change.regions.items():
+        actual = key_set.nodes[index].region if key_set.get_node_keys(index) else region
+        if actual not in (region, get_default_region(index)):  # `cluster up` may have certified an added node first.
+            raise CoframeError(f"node {index} has a key of region {actual!r}, so it cannot be added to {region!r}")
+    count = change.node_count or len(key_set.nodes)
+    is_lowered = len({node.region for node in key_set.nodes[:count]}) < key_set.region_threshold
+    if is_lowered and (min_node_count is None or count < min_node_count):
+        raise CoframeError(
+            f"a node reports {count} of the key set's {len(key_set.nodes)} nodes, which would leave one region to sign "
+            "alone, so no key was changed. If that is right, repeat `coframe pool remove-node`, or after a restore "
+            "run `coframe pool reconcile --allow-one-region`"
+        )
+
+
 async def update_node_certificates(
-    client: PoolClient, root_key_path: Path, regions: Mapping[int, str] | None = None
+    client: PoolClient, root_key_path: Path, regions: Mapping[int, str] | None = None, min_node_count: int | None = None
 ) -> None:
     """Revoke the keys of removed nodes, and certify the keys that new or reinstalled nodes offer.
 
     ``regions`` are those of added nodes. With None, a node that returns after a cancelled removal keeps its region.
+    Only a caller that knows the pool to have shrunk, to at least ``min_node_count`` nodes, can lower the threshold.
     The root key is read only if the key set changes.
     """
     status = await fetch_key_status(client)
@@ -41,6 +60,7 @@ async def update_node_certificates(
         if (change := _plan_change(session.status, regions or {})) is None:
             return
         key_set = session.chain.key_set.message
+        _check_change(key_set, change, min_node_count)
         if added_indices := range(len(key_set.nodes), session.status.node_count):
             # A node that was removed has deleted its key, and generates another only on request.
             await request_node_keys(client, added_indices)

@@ -29,6 +29,7 @@ from coframe.node.settings import (
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_offers import format_certificate_name
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
@@ -93,14 +94,17 @@ def read_target_settings(pool_directory: Path, node_count: int | None = None) ->
 
 def issue_api_certificate(settings: NodeSettings, authority: KeyPair, other_hosts: Sequence[str] = ()) -> KeyPair:
     hosts = [settings.address.host, *other_hosts, *(settings.api_aliases or ())]
-    return issue_certificate(authority, f"node-{settings.node_index}", hosts, is_client=False)
+    return issue_certificate(authority, format_certificate_name(settings.node_index), hosts, is_client=False)
 
 
 def issue_node_certificates(
     directory: NodeDirectory, settings: NodeSettings, authorities: Authorities, other_hosts: Sequence[str] = ()
 ) -> None:
     """Write new API and node key pairs, which are also valid for ``other_hosts``."""
-    name, hosts = f"node-{settings.node_index}", list(dict.fromkeys([settings.address.host, *other_hosts]))
+    name, hosts = (
+        format_certificate_name(settings.node_index),
+        list(dict.fromkeys([settings.address.host, *other_hosts])),
+    )
     api_key_pair = issue_api_certificate(settings, authorities.api, other_hosts)
     node_key_pair = issue_certificate(authorities.node, name, hosts, is_client=True)
     write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)

@@ -27,9 +27,9 @@ from coframe.protocol.api import (
     SubmissionStatus,
     format_blob_target,
 )
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, hash_bytes
+from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, encode_message, hash_bytes
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
@@ -214,11 +214,17 @@ class PoolClient:
         await self.request("PUT", "/v1/admin/members", object, list(members))
 
     async def put_config(self, config: PoolConfig) -> BlobRef:
-        return await self.request("PUT", "/v1/admin/config", BlobRef, config)
+        return await self._put_record("/v1/admin/config", encode_message(config))
 
     async def put_assets(self, data: Bytes) -> BlobRef:
-        blob: BlobRef = await self._send_request(Request("PUT", "/v1/admin/assets", BlobRef, body=data))
-        return blob
+        return await self._put_record("/v1/admin/assets", data)
+
+    async def _put_record(self, target: str, data: Bytes) -> BlobRef:
+        """The caller signs settings with the reference, so one node must not choose it."""
+        actual = await self._send_request(Request("PUT", target, BlobRef, body=data))
+        if actual != (expected := describe_blob(BlobKind.RECORD, 0, data)):
+            raise IntegrityError(f"the node stored the upload as {actual}, expected {expected}")
+        return expected
 
     async def download_message(self, blob: BlobRef, message_type: type[T]) -> T:
         return decode_message(await self.download_blob(blob), message_type)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
+from coframe.protocol.key_offers import KeyOffer
 from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
 from coframe.protocol.trust import (
@@ -32,16 +33,9 @@ class KeyRequest(Message, frozen=True):
     node_indices: tuple[Count, ...]
 
 
-class KeyOffer(Message, frozen=True):
-    """A key that a node has generated and stored."""
-
-    node_index: Count
-    keys: PublicKeys
-    request_id: Digest | None  # Of the last request that the node has answered.
-    replaces_lost_key: bool  # Whether the node lacks the private key of its certificate.
-
-
 class KeyStatus(Message, frozen=True):
+    """One node's word. Only the chain and the offers can be verified."""
+
     chain: TrustChain | None  # None until `pool upgrade`, in a pool from a release before 0.5.0.
     pending_offers: tuple[KeyOffer, ...]  # Those that no key set has certified or revoked.
     node_count: Count  # That the administrator has last requested.

@@ -11,9 +11,11 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from coframe.admin import key_changes
 from coframe.admin.key_changes import rotate_node_keys
 from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.root_key import get_root_key_path
+from coframe.admin.node_certificates import update_node_certificates
+from coframe.admin.root_key import RootKeyFile, get_root_key_path
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.node.control import ControlClient
@@ -24,12 +26,17 @@ from coframe.node.settings import load_settings
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.api import RoundOutcome, RoundStatus
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.key_changes import KEYS_PATH, KeyStatus
+from coframe.protocol.key_offers import KeyOffer, sign_offer
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LOG_UPLOAD_PATH, EpochClaim, LogSegment, LogUpdate
+from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signed, merge_signatures
 from coframe.protocol.trust import TRUST_PATH
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import fetch_history
+from tests.administration.live_pool import invoke_command
 from tests.node.cluster.metadata_cluster import wait_for_log
 from tests.node.cluster.training_pool import TrainingPool
 from tests.node.node_keys import load_node_keys
@@ -201,3 +208,65 @@ async def test_other_region_signs_and_adopts_only_what_its_own_replica_gives(poo
         assert (await Ledger(metadata).get_state()).round_number == 1
     pool.cluster.start_node(2)
     assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_one_region_cannot_make_the_root_certify_its_keys_or_lower_the_threshold(pool: RegionPool, monkeypatch):
+    root_key_path, chain = get_root_key_path(pool.directory / "admin"), pool.stolen[0].trust_root.chain
+    key_pair, thief_keys = (pool.directory / "node-0/keys/api.pem").read_bytes(), PrivateKeys.generate().public_keys
+    request_id = "11" * 32
+
+    async def request_node_keys(*_: object) -> str:
+        return request_id
+
+    monkeypatch.setattr(key_changes, "request_node_keys", request_node_keys)
+    monkeypatch.setattr(key_changes, "OFFER_TIMEOUT_S", 0)
+    offer = KeyOffer(2, thief_keys, request_id, replaces_lost_key=True)
+    certificate = sign_offer(offer, (pool.directory / "node-2/keys/api.pem").read_bytes()).certificate
+    own_offer = sign_offer(offer, key_pair)
+    for forged in (offer, own_offer, replace(own_offer, certificate=certificate)):
+        async with pool.impersonate_nodes({KEYS_PATH: KeyStatus(chain, (forged,), 3)}) as client:
+            await update_node_certificates(client, root_key_path)
+            with pytest.raises(CoframeError, match=r"nodes \[2\] generated no key"):
+                await rotate_node_keys(client, root_key_path, [2])
+
+    genesis = (await pool.administrator.list_revisions(0, 1))[0].message
+    config = await pool.administrator.download_message(genesis.config, PoolConfig)
+    replies = {KEYS_PATH: KeyStatus(chain, (), 1), "/v1/admin/config": genesis.weights}
+    async with pool.impersonate_nodes(replies) as client:
+        with pytest.raises(CoframeError, match="would leave one region to sign alone"):
+            await update_node_certificates(client, root_key_path)
+        with pytest.raises(CoframeError, match="node 0 has a key of region 'a'"):
+            await update_node_certificates(client, root_key_path, {0: "c"})
+        with pytest.raises(IntegrityError, match="the node stored the upload as"):
+            await client.put_config(config)
+    assert RootKeyFile(root_key_path).record.chain == chain
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_backup_from_before_a_growth_is_restored_with_either_node_count(pool_path: Path, node_count: int):
+    async def run_command(*arguments: object) -> None:
+        await asyncio.to_thread(invoke_command, "pool", *arguments)
+
+    backup_path, restored_path = pool_path.parent / "backup", pool_path.parent / "restored"
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path) as cluster:
+            await pool.enroll_sites("s")
+            await pool.run_round(1)
+            await run_command("backup", "-c", pool_path / "admin", backup_path)
+            await run_command("add-node", pool_path)
+            for index in (1, 2):
+                cluster.start_node(index)
+            await run_command("nodes", "-c", pool_path / "admin", "--wait")
+            await pool.run_round(2)
+        await run_command("restore", backup_path, pool_path, "-o", restored_path, "--nodes", node_count)
+        root_key_path = get_root_key_path(restored_path / "admin").rename(pool_path.parent / "offline.json")
+        async with LocalCluster(restored_path):
+            command = "reconcile", "-c", restored_path / "admin", "--root-key", root_key_path
+            if node_count == 1:
+                with pytest.raises(CoframeError, match="--allow-one-region"):
+                    await run_command(*command)
+                command += ("--allow-one-region",)
+            await run_command(*command)
+            assert (await pool.run_round(3))[0].revision == 3
+            check_chain(history := await fetch_history(pool.administrator))
+            assert history.build_trust_root().region_threshold == min(node_count, 2)

@@ -316,6 +316,8 @@ def remove_nodes(
     async def request_removal(client: PoolClient) -> StartedNodeChange:
         status = await _fetch_checked_status(client, pool_directory)
         await require_root_key(client, root_key_path)
+        certified_count = len(chain.key_set.message.nodes) if (chain := client.trust_root.chain) else 0
+        min_count = node_count or certified_count - NODE_COUNT_STEP
         requested = _find_interrupted_change(status, pool_directory, False, node_count, node_count is None)
         started = await _record_baseline(client, credentials, status)
         if requested is None:
@@ -323,7 +325,7 @@ def remove_nodes(
         else:
             node_changes.update_node_sets(pool_directory, requested)
         started = _record_request(credentials, started, requested)
-        await _repeat_until_available(partial(update_node_certificates, client, root_key_path))
+        await _repeat_until_available(partial(update_node_certificates, client, root_key_path, None, min_count))
         return started
 
     started = run_with_client(credentials, request_removal)

@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import click
@@ -33,19 +35,23 @@ def reconcile_pool(
     keep_members: bool,
     as_json: bool,
     root_key_path: Path | None = None,
+    allows_one_region: bool = False,
 ) -> None:
     """``keep_members`` has no effect: the pool log has every revocation."""
     root_key_path = root_key_path or get_root_key_path(credentials)
+    certify_nodes = partial(
+        update_node_certificates, root_key_path=root_key_path, min_node_count=1 if allows_one_region else None
+    )
 
     async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
         deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
         if client.trust_root.chain is not None and await client.fetch_trust_chain() is None:
             await client.request("PUT", TRUST_PATH, object, client.trust_root.chain)  # The disks precede the upgrade.
-        if (await _wait_for_authentication(client, root_key_path, deadline)).state != "serving":
+        if (await _wait_for_authentication(client, root_key_path, certify_nodes, deadline)).state != "serving":
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
             await _send_newest_chain(client, root_key_path)
         while (status := await fetch_recovery_status(client)).state != "serving":
-            await update_node_certificates(client, root_key_path)  # Restored nodes cannot read the log before that.
+            await certify_nodes(client)  # Restored nodes cannot read the log before that.
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
             if status.has_fork or (status.missing_site_count and time.monotonic() >= deadline):
                 break
@@ -69,7 +75,7 @@ def reconcile_pool(
             while (status := await fetch_recovery_status(client)).state == "recovering":
                 await asyncio.sleep(POLL_INTERVAL_S)
         if root_key_path.exists():  # One certified node suffices to resume.
-            await update_node_certificates(client, root_key_path)
+            await certify_nodes(client)
         last_round = (await client.get_settings()).last_round
         is_paused = last_round is not None and last_round <= status.round_number
         return status, [member.name for member in await client.list_members() if member.is_revoked], is_paused
@@ -91,7 +97,9 @@ async def _send_newest_chain(client: PoolClient, root_key_path: Path) -> None:
                 pass
 
 
-async def _wait_for_authentication(client: PoolClient, root_key_path: Path, deadline: float) -> RecoveryStatus:
+async def _wait_for_authentication(
+    client: PoolClient, root_key_path: Path, certify_nodes: Callable[[PoolClient], Awaitable[None]], deadline: float
+) -> RecoveryStatus:
     """Nodes from old disks learn a later administrator's key from the log, which only certified nodes can read."""
     while True:
         try:
@@ -100,7 +108,7 @@ async def _wait_for_authentication(client: PoolClient, root_key_path: Path, dead
             if error.reason is not Reason.UNAUTHENTICATED or time.monotonic() >= deadline:
                 raise
         await _send_newest_chain(client, root_key_path)  # A serving pool refuses the key again.
-        await update_node_certificates(client, root_key_path)
+        await certify_nodes(client)
         await asyncio.sleep(POLL_INTERVAL_S)
 
 

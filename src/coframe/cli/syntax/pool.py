@@ -179,6 +179,11 @@ _SETUP_COMMANDS = (
             is_flag=True,
             help="After the wait, sign a discontinuity: continue without the missing sites and what only they stored.",
         ),
+        Option(
+            ["--allow-one-region", "allows_one_region"],
+            is_flag=True,
+            help="Let one region sign alone, if the pool was restored without the nodes of the other regions.",
+        ),
         Option(["--keep-members"], is_flag=True, hidden=True, help="Has no effect."),
         _ROOT_KEY_OPTION,
         JSON_OPTION,

@@ -8,7 +8,7 @@ from cryptography import x509
 
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.encoding import Digest, Message
-from coframe.protocol.key_changes import KeyOffer
+from coframe.protocol.key_offers import KeyOffer
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.trust import KeySet, TrustChain
 from coframe.storage.files import (

@@ -12,8 +12,9 @@ from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory, reload_key_pairs
 from coframe.node.recovery.start import begin_recovery
 from coframe.protocol.encoding import decode_message, encode_message
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
-from coframe.protocol.key_changes import KeyOffer, KeyRequest, KeyStatus
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.key_changes import KeyRequest, KeyStatus
+from coframe.protocol.key_offers import KeyOffer, sign_offer
 from coframe.protocol.signatures import Signed, Signer
 from coframe.protocol.trust import RootStatement, TrustChain, TrustRoot
 from coframe.storage.metadata import MetadataStore
@@ -70,8 +71,8 @@ class KeyStore:
                 request_id = records.get(request_key := f"{REQUEST_PREFIX}{self._node_index}")
                 offer = await self.apply_chain(newest, request_id.decode() if request_id else None)
                 puts = {} if newest is stored else {CHAIN_KEY: encode_message(newest.chain)}
-                if offer and records.get(offer_key := f"{OFFER_PREFIX}{self._node_index}") != encode_message(offer):
-                    puts[offer_key] = encode_message(offer)
+                if offer and offer.remove_signature() not in map(KeyOffer.remove_signature, _decode_offers(records)):
+                    puts[f"{OFFER_PREFIX}{self._node_index}"] = encode_message(offer)
                 if not puts:
                     return records
                 await self._metadata.transact({key: records.get(key) for key in (request_key, *puts)}, puts)
@@ -88,7 +89,11 @@ class KeyStore:
                     await reload_key_pairs()
             except OSError as error:
                 logger.warning("key_file_not_written", error=str(error))
-        return local.offer
+        try:
+            return local.offer and sign_offer(local.offer, self._directory.api_key_pair_path.read_bytes())
+        except (IntegrityError, OSError) as error:
+            logger.warning("key_not_offered", error=str(error))
+            return None
 
     async def adopt_chain(self, chain: TrustChain, is_confirmed: bool) -> None:
         """Verify and store ``chain``, unless the pool's is not older. A first chain needs ``is_confirmed``."""
