@@ -1,6 +1,7 @@
 """What the keys of one region can and cannot do, against real nodes and real sites."""
 
 import asyncio
+import shutil
 import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -247,19 +248,22 @@ async def test_backup_from_before_a_growth_is_restored_with_either_node_count(po
     async def run_command(*arguments: object) -> None:
         await asyncio.to_thread(invoke_command, "pool", *arguments)
 
-    backup_path, restored_path = pool_path.parent / "backup", pool_path.parent / "restored"
+    backup_path, old_path, restored_path = (pool_path.parent / name for name in ("backup", "old", "restored"))
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path) as cluster:
             await pool.enroll_sites("s")
             await pool.run_round(1)
             await run_command("backup", "-c", pool_path / "admin", backup_path)
+            # A restore takes its nodes from the pool directory, of which this is an offline copy.
+            shutil.copytree(pool_path, old_path, ignore=shutil.ignore_patterns("data", "*.sock:0"))
             await run_command("add-node", pool_path)
             for index in (1, 2):
                 cluster.start_node(index)
             await run_command("nodes", "-c", pool_path / "admin", "--wait")
             await pool.run_round(2)
-        await run_command("restore", backup_path, pool_path, "-o", restored_path, "--nodes", node_count)
-        root_key_path = get_root_key_path(restored_path / "admin").rename(pool_path.parent / "offline.json")
+        await run_command("restore", backup_path, old_path if node_count == 1 else pool_path, "-o", restored_path)
+        root_key_path = get_root_key_path(pool_path / "admin")
+        get_root_key_path(restored_path / "admin").unlink()  # The local cluster would certify the nodes.
         async with LocalCluster(restored_path):
             command = "reconcile", "-c", restored_path / "admin", "--root-key", root_key_path
             if node_count == 1:
