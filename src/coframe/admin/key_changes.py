@@ -32,7 +32,7 @@ from coframe.protocol.signatures import Signed, merge_signatures
 from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, Checkpoint, RootStatement, TrustChain
 
 OFFER_TIMEOUT_S = 15.0
-CHECKPOINT_TIMEOUT_S = 10.0
+CHECKPOINT_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.05
 
 

@@ -30,6 +30,8 @@ def _print_chain(chain: TrustChain, as_json: bool) -> None:
                 "root_fingerprint": fingerprint,
                 "key_set_number": key_set.number,
                 "data_key_version": key_set.data_key_version,
+                "region_threshold": key_set.region_threshold,
+                "needs_checkpoint": key_changes.needs_checkpoint(chain),
                 "nodes": nodes,
                 "revoked_keys": sorted(key_set.revoked_keys),
             }
@@ -39,6 +41,9 @@ def _print_chain(chain: TrustChain, as_json: bool) -> None:
     click.echo(
         f"Key set {key_set.number}: data key {key_set.data_key_version}, revoked keys: {len(key_set.revoked_keys)}."
     )
+    click.echo(f"Regions that must sign a revision: {key_set.region_threshold}.")
+    if key_changes.needs_checkpoint(chain):
+        click.echo("The nodes sign any stored revision until `coframe pool nodes --wait` runs with the root key.")
     rows = [(node["index"], node["region"], node["public_key"] or "none; it serves no site") for node in nodes]
     print_table([">Node", "Region", "Key"], rows)
 
