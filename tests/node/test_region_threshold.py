@@ -1,6 +1,6 @@
 """What the ledger, a recovery and a restore refuse once a key set requires two regions."""
 
-from contextlib import aclosing
+from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
 import pytest
@@ -27,7 +27,8 @@ async def test_write_with_one_region_commits_only_before_the_threshold_rises(tmp
     grown = build_next_chain(single, ROOT, KeySetChange({1: NODES[1].public_keys}))
     (keys := NodeKeys(None, single.pool_id)).adopt_keys(TrustRoot(single.pool_id).adopt_chain(single), NODES[0])
     create_database(path := tmp_path / "metadata.sqlite")
-    async with aclosing(SqliteStore(path)) as store:
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback((store := SqliteStore(path)).close)
         await (ledger := Ledger(store, keys)).initialize(GENESIS, ADMINISTRATOR, None)
         opened = RoundState("open", GENESIS, RECORD)
         assert await ledger.open_round(await ledger.get_state(), opened, await ledger.get_settings(), None)

@@ -11,6 +11,8 @@ from pathlib import Path
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_certificates import update_node_certificates
+from coframe.admin.root_key import get_root_key_path
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.steps import RejoinStep
 from coframe.node.runtime import open_metadata
@@ -193,6 +195,8 @@ class ResizingPool:
         await request(client, cluster.directory, node_count=node_count)
 
         async def is_finished() -> bool:
+            if node_count == 1:  # As `remove-node` does. Until then, the key set requires a second region.
+                await update_node_certificates(client, get_root_key_path(cluster.directory / "admin"), min_node_count=1)
             await cluster.follow_node_set()
             return (await node_changes.fetch_node_status(client)).pending_step is None
 

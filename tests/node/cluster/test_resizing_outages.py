@@ -4,6 +4,8 @@ import socket
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_certificates import update_node_certificates
+from coframe.admin.root_key import get_root_key_path
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
 from coframe.node.health.durability import assess_durability
 from coframe.node.settings import read_node_set
@@ -87,6 +89,7 @@ async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
                 path.unlink()
         cluster.start()
         await node_changes.remove_nodes(pool.administrator, pool_path)
+        await update_node_certificates(pool.administrator, get_root_key_path(pool_path / "admin"), min_node_count=1)
 
         async def is_finished() -> bool:
             return (await node_changes.fetch_node_status(pool.administrator)).pending_step is None
