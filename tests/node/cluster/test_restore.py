@@ -471,12 +471,14 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
             previous, _ = await write_backup(pool.administrator, backup_directory)
             await pool.run_round(1)
             weights = (await pool.administrator.get_head()).message.weights
-        for path in list(pool_path.rglob(f"*{weights.digest}*")):
-            path.unlink()
-        async with LocalCluster(pool_path):
+            for path in list(pool_path.rglob(f"*{weights.digest}*")):
+                path.unlink()
             with pytest.raises(CoframeError, match=f"could not be restored.*{weights.digest}"):
                 await write_backup(pool.administrator, backup_directory)
         assert Backup(backup_directory).manifest == previous
+        async with LocalCluster(pool_path):  # The site returns the weights to the recovery.
+            assert (await pool.wait_for_recovery()).lost_round_count == 0
+            assert (await write_backup(pool.administrator, pool_path.parent / "next"))[0].history.last_round == 1
         restore_cluster(pool)
 
 
