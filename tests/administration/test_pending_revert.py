@@ -35,6 +35,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Itera
     with start_pool(tmp_path_factory.mktemp("pending_revert"), definition) as pool:
         pool.add_site("north")
         pool.run_round()
+        pool.run_command("configure", "--set=gates.weight_decay=0.25")  # Revision 2 is then far worse than revision 1.
         pool.run_command("revert", 1)
         pool.run_round()
         pool.run_command("configure", "--set=gates.weight_decay=1", "--set=gates.regression_limit=0.01")

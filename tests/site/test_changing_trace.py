@@ -9,6 +9,7 @@ from coframe.aggregation import config as version3_config
 from coframe.aggregation.assets import encode_assets
 from coframe.audit import commitment
 from coframe.audit.base_responder import BaseResponder
+from coframe.audit.hashing import DIGEST_WORDS
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import IntegrityError
 from coframe.site.work_directory import get_work_directory
@@ -108,7 +109,14 @@ async def test_wrong_last_answer_is_computed_again(pool, site_directory, monkeyp
 
 
 async def test_site_does_not_complete_a_transcript_with_a_wrong_answer(pool, site_directory, monkeypatch):
-    intercept_answers(monkeypatch, 0, corrupt_answer)
+    def corrupt_mixture_roots(compute_answer):
+        """The first answer ends with a root for each drawn step. The audit checks only those that it opens."""
+        answer = bytearray(compute_answer())
+        for index in range(pool.config.recipe.local_steps):
+            answer[-1 - index * 4 * DIGEST_WORDS] ^= 1
+        return bytes(answer)
+
+    intercept_answers(monkeypatch, 0, corrupt_mixture_roots)
     with pytest.raises(IntegrityError, match="round-1 was damaged or misread"):
         await run_audit(pool, site_directory)
     assert not pool.is_audited(1)
