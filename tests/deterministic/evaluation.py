@@ -160,7 +160,7 @@ class SimulatedContext:
         partial_sums: Sequence[SimulatedSum | bytes],
         _accepted: Sequence[Submission],
         _capped_payloads: Sequence[bytes],
-        *fills: SimulatedSum | None,
+        fills: SimulatedSum | None,
     ) -> tuple[bytes, int]:
         if self._world.nodes[PROCESS.get().host].fails_stripes:
             raise RuntimeError("can't start new thread")
@@ -169,7 +169,7 @@ class SimulatedContext:
             return np.frombuffer(item.export_stripe(stripe) if isinstance(item, SimulatedSum) else item, np.int32)
 
         total = sum(map(read_sums, partial_sums))
-        return sum(map(read_sums, filter(None, fills)), total).tobytes(), int(total.sum())
+        return (total + (read_sums(fills) if fills else 0)).tobytes(), int(total.sum())
 
     def confirm_references(self) -> None:
         """The simulated gates have no references."""
@@ -178,7 +178,7 @@ class SimulatedContext:
         verify_blob(self.record.base_weights, self.base_weights.tobytes())
 
     def apply_revision(self, update: bytes, checksums: Sequence[int], accepted: Sequence[Submission], out: np.ndarray):
-        if sum(checksums) != (expected := sum(item.verdict.measurements.checksum for item in accepted)):
+        if (sum(checksums) - (expected := sum(item.verdict.measurements.checksum for item in accepted))) % 2**32:
             # No simulated fault damages memory, so the nodes' records of their sums are wrong.
             message = f"the sums of round {self.record.round_number} have checksum {sum(checksums)}, not {expected}"
             asyncio.get_running_loop().report_violation("partial sum", message)

@@ -7,7 +7,6 @@ from threading import Event
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.partial_sum import Stripe
 from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, Accumulator, SumThreads
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import UnavailableError
@@ -61,14 +60,11 @@ class Stages:
         self.may_add.wait(60)
         self.added_count += sign
 
-    def export_stripe(self, _stripe):
-        return b""
-
 
 async def test_a_read_that_outlasts_the_round_adds_nothing():
     stages = Stages()
     stages.may_add.set()
-    export = asyncio.create_task(stages.accumulator.export_stripe(SHARE, Stripe(0, 1)))
+    export = asyncio.create_task(stages.accumulator.complete_sum(SHARE))
     await stages.is_reading.wait()
     assert stages.accumulator.release_sum() is stages
     stages.may_read.set()
@@ -100,7 +96,7 @@ async def create_gated_stages():
 async def test_a_gated_delta_is_not_added_again_after_its_audit(gate_verdict):
     stages = await create_gated_stages()
     verdict = await stages.accumulator.evaluate_slot(build_slot("site"), PAYLOAD, (), 1, gate_verdict, is_summed=True)
-    await stages.accumulator.export_stripe(SHARE, Stripe(0, 1))
+    await stages.accumulator.complete_sum(SHARE)
     assert (verdict, stages.added_count) == (SHARE[0].verdict, 1)
 
 
@@ -124,8 +120,8 @@ async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():
     stages = await create_gated_stages()
     stages.is_payload_lost = True
     with pytest.raises(UnavailableError, match="is lost"):
-        await stages.accumulator.export_stripe([], Stripe(0, 1))
-    await stages.accumulator.export_stripe([], Stripe(0, 1))
+        await stages.accumulator.complete_sum([])
+    await stages.accumulator.complete_sum([])
     assert stages.added_count == 0
 
 

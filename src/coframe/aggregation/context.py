@@ -293,12 +293,12 @@ class RoundContext:
         partial_sums: Sequence[PartialSum | Bytes],
         accepted: Sequence[Decided],
         capped_payloads: Sequence[Bytes] = (),
-        *fills: PartialSum | None,
+        fills: PartialSum | None = None,
     ) -> tuple[memoryview, int]:
         """Return the part of the update blob for ``stripe``, and the checksum of the total of ``partial_sums``.
 
         Each of ``partial_sums`` is whole, or an export of ``stripe``. ``capped_payloads`` are those of
-        ``list_capped_deltas(accepted)``, in its order. ``fills`` add up to ``list_fill_terms(accepted)``.
+        ``list_capped_deltas(accepted)``, in its order. The checksum omits ``fills``, the sum of the fill terms.
         """
         parts, step = stripe.split_parts(), self.compute_outer_step(self._sum_weights(accepted))
         whole_sums = [item for item in partial_sums if isinstance(item, PartialSum)]
@@ -311,8 +311,8 @@ class RoundContext:
             for whole_sum in whole_sums:
                 sums += whole_sum.get_sums(parts[index])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
-            for fill in filter(None, fills):
-                sums += fill.get_sums(parts[index])
+            if fills is not None:
+                sums += fills.get_sums(parts[index])
             for correction in corrections:
                 add_contribution_part(correction, parts[index], sums)
             previous = self._previous_chunks[start // CHUNK_LENGTH] if self._previous_chunks else b""

@@ -128,12 +128,14 @@ class PartialSum:
         """Return a view of whole blocks. No addition may be running."""
         return self._sums[stripe.start : stripe.start + get_block_count(stripe.end - stripe.start) * BLOCK_LENGTH]
 
-    def export_stripe(self, stripe: Stripe) -> memoryview:
-        """Return the sums of ``stripe``, each block in as few bytes as its values need. No addition may be running."""
-        block_count, sums = get_block_count(stripe.end - stripe.start), self.get_sums(stripe)
-        output = allocate_buffer(_EXPORT_HEADER.size + block_count + sums.nbytes)
-        output[: _EXPORT_HEADER.size] = _encode_export_header(stripe)
-        return output[: _EXPORT_HEADER.size + _native.pack_sums(sums, output[_EXPORT_HEADER.size :])]
+    def export_stripe(self, stripe: Stripe, *others: "PartialSum") -> memoryview:
+        """Return the total of ``stripe`` in this sum and ``others``, each block in as few bytes as its values need."""
+        size = _EXPORT_HEADER.size
+        output = allocate_buffer(size + get_block_count(stripe.end - stripe.start) + self.get_sums(stripe).nbytes)
+        output[:size] = _encode_export_header(stripe)
+        for part in stripe.split_parts():
+            size += _native.pack_sums(sum((item.get_sums(part) for item in others), self.get_sums(part)), output[size:])
+        return output[:size]
 
 
 def add_contribution(contribution: Contribution, partial_sum: PartialSum | None, thread_count: int = 1) -> int:

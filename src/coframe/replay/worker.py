@@ -197,7 +197,7 @@ class _Evaluator:
         _write_frames(self._replies, [encode_message(reply)])
 
     def send_sum(self) -> None:
-        _write_frames(self._replies, [self._partial_sum.export_stripe(*self._context.split_stripes(1))])
+        _write_frames(self._replies, [self._partial_sum.export_stripe(self._context.split_stripes(1)[0])])
 
 
 async def _serve_requests(requests: IO[bytes], replies: IO[bytes]) -> None:

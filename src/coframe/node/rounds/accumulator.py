@@ -13,7 +13,7 @@ from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.partial_sum import PartialSum, Stripe
+from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.node.state.ledger import Slot
@@ -188,30 +188,36 @@ class Accumulator:
     async def adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         """Of the participants in ``scope``, which have verdicts, make the sum hold exactly those of ``share``.
 
-        It does nothing after an export, whose share has precedence. It may clear the sum, which ``clear_count`` shows.
+        It does nothing after ``complete_sum``. It may clear the sum, which ``clear_count`` shows.
         """
         async with self._lock:
             if not self._is_sealed:
                 await self._import_sum(share)
                 await self._adjust_sum(share, scope)
 
-    async def export_stripe(self, share: Sequence[Submission], stripe: Stripe) -> Bytes:
-        return await self.read_sum(share, lambda partial_sum: partial_sum.export_stripe(stripe))
-
-    async def read_sum(self, share: Sequence[Submission], read: Callable[[PartialSum], T]) -> T:
-        """Run ``read`` on a sum of exactly ``share``. The round must be sealed: no evaluation adds after this."""
+    async def complete_sum(self, share: Sequence[Submission]) -> None:
+        """Make the sum hold exactly ``share``. The round must be sealed: no evaluation adds after this."""
         self._is_sealed = True
         async with self._lock:
-            await self._changes.wait_until(lambda: self.is_idle)
-            try:
-                await self._import_sum(share)
-                await self._adjust_sum(share, set(self._contributions))
-            except CoframeError:
-                # A delta to remove may have been refused for a lost payload. The next attempt will not read it.
-                if self._contributions.keys() - {submission.participant for submission in share}:
-                    await self._clear_sum()
-                raise
+            await self._complete_sum(share)
+
+    async def read_sum(self, share: Sequence[Submission], read: Callable[[PartialSum], T]) -> T:
+        """As ``complete_sum``, and then run ``read`` in a thread."""
+        self._is_sealed = True
+        async with self._lock:
+            await self._complete_sum(share)
             return await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
+
+    async def _complete_sum(self, share: Sequence[Submission]) -> None:
+        await self._changes.wait_until(lambda: self.is_idle)
+        try:
+            await self._import_sum(share)
+            await self._adjust_sum(share, set(self._contributions))
+        except CoframeError:
+            # A delta to remove may have been refused for a lost payload. The next attempt will not read it.
+            if self._contributions.keys() - {submission.participant for submission in share}:
+                await self._clear_sum()
+            raise
 
     async def read_snapshot(self, read: Callable[[PartialSum], T]) -> tuple[T, dict[str, Measurements]]:
         """Run ``read`` on the sum as it is during the round. Also return the deltas that it holds."""

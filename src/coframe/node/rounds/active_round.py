@@ -189,7 +189,6 @@ class RoundFollower:
             active.sum_transfer.poll_checksums(),
             active.fills.add_expected_terms(
                 active.table,
-                lambda: self._is_cross_checked() and self._peers.node_index in self.checkers.nodes,
                 is_near_deadline,
             ),
             self._report_progress(active, evaluator),
@@ -233,7 +232,7 @@ class RoundFollower:
         table.listeners.append(record_slot)
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
-        fills = FillSum(context, self._blobs, roster)
+        fills = FillSum(context, self._blobs, roster, self._peers.node_index, self.checkers)
         transfer = SumTransfer(self._keys, self._control, self._peers, self.checkers, table, accumulator)
         return ActiveRound(
             record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills, transfer

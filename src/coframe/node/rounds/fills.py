@@ -1,18 +1,20 @@
-"""Sums the reference deltas that keep the sites' shares steady. Each checking node sums all of them."""
+"""Sums the reference deltas that keep the sites' shares steady. The nodes of a region divide them."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from typing import NamedTuple
 
 import structlog
 
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.partial_sum import PartialSum
+from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum
 from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, map_concurrently
 from coframe.concurrency.timing import FAILOVER_S, REPORT_LIFETIME_S
+from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import list_submissions
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -28,13 +30,22 @@ MIN_READ_BYTES_PER_S = 2e6  # For each of the concurrent reads.
 logger = structlog.get_logger()
 
 
+class Fills(NamedTuple):
+    """One node's part of the fills."""
+
+    sums: tuple[PartialSum, ...] = ()  # None or one.
+    checksum: int = 0
+    terms: frozenset[FillTerm] = frozenset()
+
+
 class FillSum:
-    def __init__(self, context: RoundContext, blobs: BlobStore, roster: Roster) -> None:
-        self._context, self._blobs = context, blobs
+    def __init__(
+        self, context: RoundContext, blobs: BlobStore, roster: Roster, node_index: int, checkers: CheckerSelection
+    ) -> None:
+        self._context, self._blobs, self._node_index, self._checkers = context, blobs, node_index, checkers
         self._shares = context.record.get_history().shares
         self._removed_sites = self._shares.list_removed_sites(roster) if self._shares else []
-        self._sum: PartialSum | None = None
-        self._terms: set[FillTerm] = set()  # Those in ``_sum``.
+        self._fills = Fills()
         self._lock = asyncio.Lock()
         self._is_sealed = False
 
@@ -42,64 +53,72 @@ class FillSum:
         """Return the sites whose reference deltas the round omits."""
         return sorted({*self._removed_sites, *lost_sites})
 
-    async def add_expected_terms(
-        self, table: SlotTable, is_needed: Callable[[], bool], is_late: Callable[[], bool]
-    ) -> None:
+    async def add_expected_terms(self, table: SlotTable, is_late: Callable[[], bool]) -> None:
         """Add each reference delta before the seal: with its site's verdict, or once ``is_late`` finds the site absent.
 
         The close corrects any wrong guess. It also adds the earlier updates, whose factors depend on all fills.
         """
-        verdicts, handled = Notifier(), (0, False)
+        verdicts, handled = Notifier(), None
         table.verdict_listeners.append(lambda _: verdicts.notify())
-        while self._shares:
-            if is_needed() and handled != (progress := (table.decided_count - len(table.unverified), is_late())):
-                handled = progress
-                decided = {item.participant: item for item in list_submissions(table.slots.values())}
-                expected = table.pending if is_late() else self._shares.sites.keys() - decided.keys()
-                omitted_sites = self.list_omitted_sites({*expected, *table.unverified})
-                accepted = select_accepted(item for site, item in decided.items() if site not in table.unverified)
-                terms = self._context.list_fill_terms(accepted, omitted_sites) if accepted else []
+        while self._shares and not self._is_sealed:
+            node_indices = self._checkers.regions.get(self._checkers.get_region(self._node_index), ())
+            if handled == (progress := (table.decided_count - len(table.unverified), is_late(), node_indices)):
+                await verdicts.wait_for_change(REPORT_LIFETIME_S)
+                continue
+            handled = progress
+            decided = list_submissions(slot for site, slot in table.slots.items() if site not in table.unverified)
+            expected = {*table.pending, *table.unverified} if is_late() else set(self._shares.sites)
+            expected -= {submission.participant for submission in decided}
+            if self._node_index in node_indices and (accepted := select_accepted(decided)):
+                terms = self._list_terms(accepted, expected, node_indices)
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
-                        if not self._is_sealed:
-                            await self._set_terms(
-                                [term for term in terms if term.blob.kind is BlobKind.SUBMISSION], False
-                            )
-            else:
-                await verdicts.wait_for_change(REPORT_LIFETIME_S)
+                        await self._set_terms([term for term in terms if term.blob.kind is BlobKind.SUBMISSION])
         await asyncio.Event().wait()
 
     @asynccontextmanager
-    async def hold_sum(
-        self, accepted: Sequence[Submission], lost_sites: Collection[str], is_repeated: bool
-    ) -> AsyncIterator[PartialSum | None]:
-        """Lend the fills of the sealed round. ``is_repeated`` replaces the comparison with another region."""
+    async def hold_fills(
+        self, accepted: Sequence[Submission], lost_sites: Collection[str], node_indices: Sequence[int]
+    ) -> AsyncIterator[Fills]:
+        """Lend this node's part of the sealed round's fills, if ``node_indices`` divide them."""
         self._is_sealed = True
         async with self._lock:
-            await self._set_terms(
-                self._context.list_fill_terms(accepted, self.list_omitted_sites(lost_sites)), is_repeated
-            )
+            await self._set_terms(self._list_terms(accepted, lost_sites, node_indices))
             try:
-                yield self._sum
+                yield self._fills
             except BaseException:
-                self._sum, self._terms = None, set()  # A thread may still read it.
+                self._fills = Fills()  # A thread may still read the sum.
                 raise
 
-    async def _set_terms(self, terms: Sequence[FillTerm], is_repeated: bool) -> None:
-        removals = [FillTerm(term.blob, -term.factor) for term in sorted(self._terms - set(terms), key=str)]
-        if not (changes := removals + [term for term in terms if term not in self._terms]):
-            return
-        fills, self._sum, self._terms = self._sum, None, set()  # After a failure, the next call starts from zero.
-        fills = fills or await asyncio.to_thread(self._context.create_partial_sum)
+    async def clear_sum(self) -> None:
+        async with self._lock:
+            self._fills = Fills()
 
-        async def add_term(term: FillTerm) -> None:
+    def _list_terms(
+        self, accepted: Sequence[Submission], omitted_sites: Collection[str], node_indices: Sequence[int]
+    ) -> list[FillTerm]:
+        terms = self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites))
+        return [
+            term for term in terms if node_indices[int(term.blob.digest, 16) % len(node_indices)] == self._node_index
+        ]
+
+    async def _set_terms(self, terms: Sequence[FillTerm]) -> None:
+        previous = self._fills
+        removals = [FillTerm(term.blob, -term.factor) for term in sorted(previous.terms - set(terms), key=str)]
+        if not (changes := removals + [term for term in terms if term not in previous.terms]):
+            return
+        self._fills = Fills()  # After a failure, the next call starts from zero.
+        (fills,) = previous.sums or (await asyncio.to_thread(self._context.create_partial_sum),)
+
+        async def add_term(term: FillTerm) -> int:
             add = partial(self._context.add_fill_term, term, await self._read_blob(term.blob))
             checksum = await asyncio.to_thread(add, fills)
-            if is_repeated and checksum != await asyncio.to_thread(add, None):
+            if self._checkers.region_count == 1 and checksum != await asyncio.to_thread(add, None):
                 raise IntegrityError(f"two additions of the blob {term.blob.digest} differ; test this machine's memory")
+            return checksum if term.factor > 0 else -checksum
 
-        await map_concurrently(add_term, changes, min(MAX_CONCURRENCY, 2 * count_available_cores()))
-        self._sum, self._terms = fills, set(terms)
+        checksums = await map_concurrently(add_term, changes, min(MAX_CONCURRENCY, 2 * count_available_cores()))
+        self._fills = Fills((fills,), sum(checksums, previous.checksum) % CHECKSUM_MODULUS, frozenset(terms))
 
     async def _read_blob(self, blob: BlobRef) -> Bytes:
         if blob == self._context.record.base_weights:

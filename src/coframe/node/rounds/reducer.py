@@ -17,7 +17,7 @@ from aiohttp import ClientResponse, web
 from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.input_checksum import ChangedInputError
-from coframe.aggregation.partial_sum import PartialSum, Stripe
+from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum, Stripe
 from coframe.concurrency.core_groups import repeat_on_other_cores
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
@@ -25,13 +25,13 @@ from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.checking_regions import CheckerSelection, select_evaluator
+from coframe.node.rounds.fills import Fills
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
-from coframe.protocol.rounds import Submission
 from coframe.storage.crash_points import CrashPoint, InjectedFault, is_fault_injected, reach_crash_point
 
 SUM_STRIPE_PATH = "/sum-stripe"
@@ -57,7 +57,7 @@ class Plan(Message, frozen=True):
 
 class UpdateStripe(NamedTuple):
     data: Bytes
-    sum_checksum: int  # Of the sums that ``data`` encodes.
+    sum_checksum: int  # Of the sums that ``data`` encodes, less that of the node's part of the fills.
     digest: str  # The XXH3 of ``data`` when it was encoded.
 
 
@@ -145,8 +145,7 @@ class Reducer:
         plan = await self.read_plan(request)
         sealed = await self._seals.read_sealed_round(plan.round_number)
         stripe = _get_stripe(sealed.active, plan, int(request.match_info["node_index"]))
-        with self.handle_local_failure():
-            data = await sealed.active.accumulator.export_stripe(self._list_share(sealed, plan), stripe)
+        data = await self._read_sums(sealed, plan, lambda own_sum, fills: own_sum.export_stripe(stripe, *fills.sums))
         return await send_buffer(request, data)
 
     async def _handle_update_stripe(self, request: web.Request) -> web.StreamResponse:
@@ -186,19 +185,25 @@ class Reducer:
             await asyncio.sleep(FAILURE_TIMEOUT_S)
         raise UnavailableError(f"nodes {plan.node_indices} have sent no part of a stripe for {timeout_s:.1f} s")
 
-    def _list_share(self, sealed: SealedRound, plan: Plan) -> list[Submission]:
-        slots = sealed.active.table.slots
-        return [
+    async def _read_sums(self, sealed: SealedRound, plan: Plan, read: Callable[[PartialSum, Fills], T]) -> T:
+        """Run ``read`` in a thread, on the sums of this node's deltas and fills under ``plan``."""
+        active, _, _, accepted = sealed
+        share = [
             submission
-            for submission in sealed.accepted
-            if select_evaluator(slots[submission.participant], plan.node_indices) == self._node_index
+            for submission in accepted
+            if select_evaluator(active.table.slots[submission.participant], plan.node_indices) == self._node_index
         ]
+        with self.handle_local_failure():
+            # Both sums may need blobs from other nodes, so they are completed at the same time.
+            completion = start_task(active.accumulator.complete_sum(share))
+            async with active.fills.hold_fills(accepted, plan.lost_sites, plan.node_indices) as fills:
+                await completion
+                return await active.accumulator.read_sum(share, lambda own_sum: read(own_sum, fills))
 
     async def _get_sum_stripe(self, sealed: SealedRound, plan: Plan, source_index: int) -> list[Bytes]:
-        """This node's own sum is only completed here. The encoding reads it in place."""
+        """This node's own sums are only completed here. The encoding reads them in place."""
         if source_index == self._node_index:
-            with self.handle_local_failure():
-                return await sealed.active.accumulator.read_sum(self._list_share(sealed, plan), lambda _: [])
+            return await self._read_sums(sealed, plan, lambda *_: [])
         async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
             return [await self._receive_stripe(response)]
 
@@ -221,43 +226,30 @@ class Reducer:
         context, is_repeated = active.accumulator.context, self._checkers.region_count == 1
         if plan.lost_sites and not set(plan.lost_sites) <= set(await active.fills.find_lost_sites(accepted)):
             raise UnavailableError(f"node {self._node_index} can read a reference delta that the plan omits")
-        stripe, errors = _get_stripe(active, plan, self._node_index), []
+        stripe, error_sum = _get_stripe(active, plan, self._node_index), None
         if is_fault_injected(InjectedFault.WRONG_SUM):
-            errors.append(context.create_partial_sum())
-            errors[0].inject_error()
+            error_sum = context.create_partial_sum()
+            error_sum.inject_error()
+        reads = [start_task(self._runtime.blobs.get(item.payload)) for item in context.list_capped_deltas(accepted)]
+        exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripe, sealed))
+        exports = [export for reply in await times.measure_stage("exchange_s", exchange) for export in reply]
+        payloads = [await read for read in reads]
 
-        async def prepare_corrections() -> list[Bytes]:
-            """Return the payloads of the capped deltas."""
-            reads = [start_task(self._runtime.blobs.get(item.payload)) for item in context.list_capped_deltas(accepted)]
-            with self.handle_local_failure():
-                async with active.fills.hold_sum(accepted, plan.lost_sites, is_repeated):
-                    return [await read for read in reads]
+        def encode_stripe(own_sum: PartialSum, fills: Fills) -> UpdateStripe:
+            sums = [own_sum, *fills.sums, *exports]
+            data, checksum = context.combine_stripe(stripe, sums, accepted, payloads, error_sum)
+            return UpdateStripe(data, (checksum - fills.checksum) % CHECKSUM_MODULUS, xxh3_64_hexdigest(data))
 
-        corrections = start_task(times.measure_stage("corrections_s", prepare_corrections()))
-        try:
-            exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripe, sealed))
-            exports = [export for reply in await times.measure_stage("exchange_s", exchange) for export in reply]
-            payloads = await corrections
-        finally:
-            corrections.cancel()
-
-        def encode_stripe(fills: PartialSum | None, own_sum: PartialSum) -> UpdateStripe:
-            data, checksum = context.combine_stripe(stripe, [own_sum, *exports], accepted, payloads, fills, *errors)
-            return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
-
-        def encode_stripe_twice(fills: PartialSum | None, own_sum: PartialSum) -> UpdateStripe:
-            result = compute_twice(f"the stripe of node {self._node_index}", partial(encode_stripe, fills, own_sum))
+        def encode_stripe_twice(own_sum: PartialSum, fills: Fills) -> UpdateStripe:
+            result = compute_twice(f"the stripe of node {self._node_index}", partial(encode_stripe, own_sum, fills))
             try:
                 context.verify_inputs()
             except IntegrityError as error:
                 raise ChangedInputError(f"an input of the update has changed in memory: {error}") from error
             return result
 
-        with self.handle_local_failure():
-            async with active.fills.hold_sum(accepted, plan.lost_sites, is_repeated) as fills:
-                encode = partial(encode_stripe_twice if is_repeated else encode_stripe, fills)
-                encoding = active.accumulator.read_sum(self._list_share(sealed, plan), encode)
-                result = await times.measure_stage("encoding_s", encoding)
+        encoding = self._read_sums(sealed, plan, encode_stripe_twice if is_repeated else encode_stripe)
+        result = await times.measure_stage("encoding_s", encoding)
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result

@@ -176,7 +176,7 @@ class ResultBuilder:
             )
         except IntegrityError:
             # Some node's sum has a torn or repeated addition. Every node of the plan gets here, and rebuilds its sum.
-            await active.accumulator.clear_sum()
+            await asyncio.gather(active.accumulator.clear_sum(), active.fills.clear_sum())
             raise
         # The blobs are stored while the weights are validated. Any that the report does not name are collected.
         with self._reducer.handle_local_failure():

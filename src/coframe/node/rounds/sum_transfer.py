@@ -7,14 +7,14 @@ region's last checksum covers, and compares them. The result is wrong only if bo
 
 import asyncio
 import secrets
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from functools import partial
 from typing import NamedTuple
 
 import structlog
 
-from coframe.aggregation.partial_sum import KEYED_CHECKSUM_MODULUS, PartialSum
-from coframe.concurrency.tasks import run_until_first
+from coframe.aggregation.partial_sum import KEYED_CHECKSUM_MODULUS
+from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.node.http_buffers import receive_buffer
@@ -33,7 +33,7 @@ from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 SUM_CHECKSUM_PATH = "/sum-checksum"
 SUM_EXPORT_PATH = "/sum-export"
-MIN_NEW_DELTA_COUNT = 16  # The dense sums of two nodes have the size of this many compact payloads.
+MIN_NEW_DELTA_COUNT = 16  # A dense sum has the size of 7 to 10 compact payloads.
 POLL_INTERVAL_S = FAILURE_TIMEOUT_S
 
 logger = structlog.get_logger()
@@ -47,6 +47,7 @@ class ChecksumRequest(Message, frozen=True):
 class ExportRequest(Message, frozen=True):
     round_number: Count
     deltas: dict[str, Measurements]
+    node_indices: tuple[Count, ...]  # They hold the deltas. The first adds the others' sums, so that one sum is sent.
 
 
 class RegionChecksum(NamedTuple):
@@ -82,14 +83,32 @@ class SumTransfer:
 
     async def export_sum(self, request: ExportRequest) -> Bytes:
         """This node's region holds the payloads by which ``request`` differs from its sum, and the standby does not."""
+        shares: dict[int, list[Submission]] = {index: [] for index in request.node_indices}
+        for submission in self._list_submissions(request.deltas):
+            shares[select_evaluator(self._table.slots[submission.participant], request.node_indices)].append(submission)
+        share = shares.pop(self._peers.node_index, [])
+        tasks = [start_task(self._fetch_export(submissions, (index,))) for index, submissions in shares.items()]
+        await (copy := await self._accumulator.create_copy()).complete_sum(share)
+        exports = [await task for task in tasks]
 
-        def export_sum(partial_sum: PartialSum) -> Bytes:
+        def export_sum() -> Bytes:
+            if exports:
+                copy.partial_sum.add_exports(exports)
             if is_fault_injected(InjectedFault.WRONG_SUM):
-                partial_sum.inject_error()
-            return partial_sum.export_stripe(self._stripe)
+                copy.partial_sum.inject_error()
+            return copy.partial_sum.export_stripe(self._stripe)
 
-        share = self._list_submissions(request.deltas)
-        return await (await self._accumulator.create_copy()).read_sum(share, export_sum)
+        return await asyncio.to_thread(export_sum)
+
+    async def _fetch_export(self, submissions: Sequence[Submission], node_indices: tuple[int, ...]) -> Bytes:
+        deltas = {item.participant: item.verdict.measurements for item in submissions if item.verdict.measurements}
+        request = ExportRequest(self._table.round_number, deltas, node_indices)
+
+        async def receive_export() -> Bytes:
+            async with self._control.open_reply(node_indices[0], SUM_EXPORT_PATH, request) as response:
+                return await receive_buffer(response)
+
+        return await run_until_first(receive_export(), *map(self._peers.wait_for_loss, node_indices))
 
     async def poll_checksums(self) -> None:
         while True:
@@ -152,26 +171,12 @@ class SumTransfer:
         return not set(node_indices) <= set(self._checkers.nodes), node_indices
 
     async def _fetch_checked_sum(self, expected: RegionChecksum, node_indices: tuple[int, ...]) -> ImportedSum:
-        submissions, slots = self._list_submissions(expected.deltas), self._table.slots
-
-        async def fetch_export(node_index: int) -> Bytes:
-            deltas = {
-                site: measurements
-                for site, measurements in expected.deltas.items()
-                if select_evaluator(slots[site], node_indices) == node_index
-            }
-            request = ExportRequest(self._table.round_number, deltas)
-            async with self._control.open_reply(node_index, SUM_EXPORT_PATH, request) as response:
-                return await receive_buffer(response)
-
-        async def fetch_export_until_loss(node_index: int) -> Bytes:
-            return await run_until_first(fetch_export(node_index), self._peers.wait_for_loss(node_index))
-
+        submissions = self._list_submissions(expected.deltas)
         # Waiting as long as the payloads would take at most doubles the time.
         payload_bytes = sum(submission.payload.size for submission in submissions)
         timeout_s = FAILOVER_S + self._peers.get_health_view().estimate_link_time_s(node_indices[0], payload_bytes)
         async with asyncio.timeout(timeout_s):
-            exports = await asyncio.gather(*map(fetch_export_until_loss, node_indices))
+            exports = [await self._fetch_export(submissions, node_indices)]
         compute = partial(self._accumulator.partial_sum.compute_export_checksum, exports, bytes.fromhex(expected.key))
         if (checksum := await asyncio.to_thread(compute)) != expected.checksum:
             raise IntegrityError(
