@@ -59,11 +59,6 @@ class UploadReceiver:
         # By upload key. A request without a body can start an assembly, which reads and replicates the whole blob.
         self.assembly_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    def is_checking_node(self) -> bool:
-        """Return whether this node is likely to evaluate what it receives."""
-        view = self.replicator.peers.health.view
-        return not view.checking_nodes or view.node_index in view.checking_nodes
-
     def get_min_sender_rate(self) -> float:
         if (peer_rate := self.arrival_rates.estimate_connection_rate()) is not None:
             return min(FAST_SENDER_BYTES_PER_S, FAST_SENDER_FRACTION * peer_rate)
@@ -226,8 +221,7 @@ class UploadStream:
         replication.mark_verified(is_in_memory=True)
         try:
             # This node's piece of a small blob is a full copy.
-            needs_copy = blob.size >= MIN_CODED_SIZE and self._receiver.is_checking_node()
-            await run_tasks([replication.run(), *([store_working_copy()] if needs_copy else [])])
+            await run_tasks([replication.run(), *([store_working_copy()] if blob.size >= MIN_CODED_SIZE else [])])
         except RefusalError as error:
             if error.reason is Reason.UNAVAILABLE:
                 with suppress(RefusalError):
