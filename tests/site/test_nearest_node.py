@@ -70,3 +70,17 @@ async def test_client_of_one_data_centre_measures_nothing(nodes, credentials):
         await client.connection.monitor.distances.wait_for_first_pass()
         assert not client.connection.monitor.distances.is_measured.is_set()
         assert client.connection.node_index == 1
+
+
+async def test_client_forgets_the_distances_once_the_pool_names_no_checking_nodes(nodes, credentials):
+    set_distances(nodes, (0.3, 0, 0))
+    async with PoolClient(credentials) as client:
+        client.connection.select_node(0)
+        await client.get_round()
+        await client.connection.monitor.distances.is_measured.wait()
+        for node in nodes:
+            node.reply_headers = {}
+        await client.get_round()
+        assert client.connection.node_index != 0
+        await client.get_round()
+        assert client.connection.node_index == 0

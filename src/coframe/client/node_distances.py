@@ -22,7 +22,7 @@ class NodeDistances:
         self.is_measured = asyncio.Event()
         self._send_probe = send_probe
         self._samples: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=SAMPLE_COUNT))  # By URL.
-        self._checking_nodes: Sequence[int] = ()
+        self._checking_nodes: Sequence[int] = []
         self._pass: asyncio.Task[None] | None = None
         self.set_node_urls(node_urls)
 
@@ -31,13 +31,12 @@ class NodeDistances:
         self._update_tiers()
 
     def record_checking_nodes(self, checking_nodes: Sequence[int]) -> None:
-        """Take the nodes that a reply names. Behind one load balancer, a client has no choice."""
-        if not checking_nodes or len(self._node_urls) == 1:
-            return
+        """Take the nodes that a reply names. With none, the pool is in one data centre, and all nodes are equal."""
         if checking_nodes != self._checking_nodes:
             self._checking_nodes = checking_nodes
             self._update_tiers()
-        if time.monotonic() >= self._next_pass_at and (self._pass is None or self._pass.done()):
+        is_due = checking_nodes and len(self._node_urls) > 1 and time.monotonic() >= self._next_pass_at
+        if is_due and (self._pass is None or self._pass.done()):
             self._pass = asyncio.create_task(self._measure_nodes())
 
     async def wait_for_first_pass(self) -> None:
@@ -70,7 +69,7 @@ class NodeDistances:
     def _update_tiers(self) -> None:
         self.tiers: Tiers = (tuple(range(len(self._node_urls))),)
         self.upload_tiers: Tiers = self.tiers
-        if self.is_measured.is_set():
+        if self.is_measured.is_set() and self._checking_nodes:
             round_trips_s = [min(self._samples[url], default=math.inf) for url in self._node_urls]
             # Any other node would send the delta to both checking regions, and wait for both at each step.
             self.tiers, self.upload_tiers = group_nodes(round_trips_s), group_nodes(round_trips_s, self._checking_nodes)

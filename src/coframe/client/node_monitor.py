@@ -12,6 +12,7 @@ import aiohttp
 from coframe.client.http_session import NETWORK_ERRORS, create_session
 from coframe.client.node_distances import NodeDistances
 from coframe.protocol.members import PoolIdentity
+from coframe.protocol.releases import RELEASE_HEADER
 from coframe.protocol.routing import AVOID_NODES_HEADER, CHECKING_NODES_HEADER, parse_node_indices
 
 PROBE_TARGET = "/ready"
@@ -22,6 +23,10 @@ RECOVERY_PROBE_DELAY_S = 1.0
 GRACE_PERIOD_S = 0.6
 LATENCY_FACTOR = 4
 ADVICE_LIFETIME_S = 2.0
+# A probe that succeeded after this long shows a saturated node, for SATURATION_LIFETIME_S.
+MIN_SATURATED_LATENCY_S = GRACE_PERIOD_S
+SATURATION_LIFETIME_S = 20.0
+SATURATION_TIMEOUT_S = 6.0
 
 
 @dataclass
@@ -34,6 +39,7 @@ class _NodeState:
     is_suspected: bool = False
     progress_at: float = -math.inf  # When the node last accepted bytes of an upload.
     unreachable_at: float = -math.inf  # When a probe last got no HTTP reply.
+    saturated_at: float = -math.inf  # When a probe last got a late reply.
 
 
 class NodeMonitor:
@@ -74,11 +80,21 @@ class NodeMonitor:
         """Return whether the pool has just named the node as slow or lost."""
         return time.monotonic() < self._nodes[node_index].avoided_until
 
+    def get_saturation_timeout(self) -> float:
+        """Return the time to add to a long poll's timeouts while all nodes are saturated: a failover only adds load.
+
+        A minority that pauses or is slow adds nothing.
+        """
+        oldest_at = min(node.saturated_at for node in self._nodes[: self._node_count])
+        is_saturated = self._node_count > 1 and time.monotonic() - oldest_at < SATURATION_LIFETIME_S
+        return SATURATION_TIMEOUT_S if is_saturated else 0.0
+
     def record_advice(self, reply_headers: Mapping[str, str]) -> None:
         for node_index in parse_node_indices(reply_headers.get(AVOID_NODES_HEADER, "")):
             if node_index < self._node_count:
                 self._nodes[node_index].avoided_until = time.monotonic() + ADVICE_LIFETIME_S
-        self.distances.record_checking_nodes(parse_node_indices(reply_headers.get(CHECKING_NODES_HEADER, "")))
+        if RELEASE_HEADER in reply_headers:  # Otherwise a proxy has answered.
+            self.distances.record_checking_nodes(parse_node_indices(reply_headers.get(CHECKING_NODES_HEADER, "")))
 
     def suspect_node(self, node_index: int) -> None:
         node = self._nodes[node_index]
@@ -96,7 +112,11 @@ class NodeMonitor:
         self._nodes[node_index].progress_at = time.monotonic()
 
     async def detect_failure(
-        self, node_index: int, grace_period_s: float = GRACE_PERIOD_S, extra_timeout_s: float = 0.0
+        self,
+        node_index: int,
+        grace_period_s: float = GRACE_PERIOD_S,
+        extra_timeout_s: float = 0.0,
+        is_poll: bool = False,
     ) -> bool:
         """Return True if the node is not ready while another node is.
 
@@ -116,8 +136,9 @@ class NodeMonitor:
             await asyncio.sleep(min(grace_period_s, 1.1 * PROBE_REUSE_S))
             probe = self._start_probe(node_index)
         deadline = time.monotonic() + grace_period_s + extra_timeout_s + LATENCY_FACTOR * latency_s
+        deadline += (saturation_s := self.get_saturation_timeout() if is_poll else 0.0)
         while not probe.done() and (remaining_s := deadline - time.monotonic()) > 0:
-            if self.is_avoided(node_index):
+            if self.is_avoided(node_index) and not saturation_s:
                 return True
             self._start_probe(ready_index)  # Its reply says when the pool has given up on the node.
             await asyncio.wait([probe], timeout=min(remaining_s, PROBE_REUSE_S / 2))
@@ -163,10 +184,12 @@ class NodeMonitor:
         return await self._fetch_status(node_url + DISTANCE_TARGET) == 200
 
     async def _send_probe(self, node_index: int) -> bool:
-        node = self._nodes[node_index]
+        node, started_at = self._nodes[node_index], time.monotonic()
         is_ready = (status := await self._fetch_status(node.url + PROBE_TARGET)) == 200
         if status is None:
             node.unreachable_at = time.monotonic()
+        elif time.monotonic() - started_at >= MIN_SATURATED_LATENCY_S:
+            node.saturated_at = time.monotonic()
         node.probe_ended_at, node.is_suspected = time.monotonic(), False
         if not is_ready and node_index < self._node_count:
             self.suspect_node(node_index)

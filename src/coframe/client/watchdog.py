@@ -53,7 +53,7 @@ class Watchdog:
 
     async def _wait_for_stall(self, attempt: Attempt, timeout_factor: int) -> StallError:
         grace_period_s, node_index = GRACE_PERIOD_S * timeout_factor, attempt.node_index
-        avoided_at = math.inf
+        avoided_at, monitor = math.inf, self.client.monitor
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
             idle_s = attempt.get_idle_duration()
@@ -64,18 +64,19 @@ class Watchdog:
                 return IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
             # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
-            started_at = time.monotonic()
-            has_failed = await self.client.monitor.detect_failure(node_index, grace_period_s, extra_timeout_s)
+            started_at, is_poll = time.monotonic(), attempt.expected_wait_s > 0
+            has_failed = await monitor.detect_failure(node_index, grace_period_s, extra_timeout_s, is_poll)
             if self.should_avoid_node(node_index):
                 avoided_at = min(avoided_at, time.monotonic())
-                has_grace = attempt.upload_duration_s or attempt.expected_wait_s
-                if has_failed or not has_grace or time.monotonic() - avoided_at >= SLOW_NODE_GRACE_S:
+                limit_s = SLOW_NODE_GRACE_S if attempt.upload_duration_s or is_poll else 0.0
+                limit_s += monitor.get_saturation_timeout() if is_poll else 0.0
+                if has_failed or time.monotonic() - avoided_at >= limit_s:
                     return StallError("the pool reports that the node is slow or lost")
-            elif attempt.expected_wait_s:
+            elif is_poll:
                 avoided_at = math.inf
             idle_s = attempt.get_idle_duration()
             if idle_s < max(PROBE_INTERVAL_S, time.monotonic() - started_at):
                 continue
             # A machine that lost power closed no connection, so the reply to this attempt would never arrive.
-            if has_failed or self.client.monitor.has_recovered(node_index, time.monotonic() - idle_s):
+            if has_failed or monitor.has_recovered(node_index, time.monotonic() - idle_s):
                 return StallError(f"the node made no progress for {idle_s:.1f} s")

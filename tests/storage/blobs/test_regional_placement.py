@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.health import HealthView, NodeState
@@ -62,6 +63,7 @@ def test_regions_hold_the_pieces_only_if_those_take_at_most_twice_the_size(regio
 
 def test_zones_of_one_data_centre_are_not_distant():
     assert not select_regional_nodes(build_view("aabbc", round_trip_ms=8), 5)
+    assert not select_regional_nodes(replace(build_view("abc"), regions=()), 3)
 
 
 @pytest.mark.parametrize("size", [BLOB_SIZE, 2 * STRIPE_SIZE])

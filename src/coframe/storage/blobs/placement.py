@@ -8,6 +8,7 @@ from collections import Counter
 from itertools import combinations
 
 from coframe.protocol.health import HealthView
+from coframe.protocol.key_changes import get_default_region
 from coframe.storage.blobs.layout import Holdings, get_fault_tolerance
 
 MIN_DISTANT_ROUND_TRIP_S = 0.02  # Nearer regions are zones of one data centre, where disks cost more than links.
@@ -15,7 +16,9 @@ REGIONAL_SIZE_FACTOR = 2  # The pieces of a regional write take at most this man
 
 
 def has_distant_regions(view: HealthView) -> bool:
-    return any(
+    """The default regions never count: on one busy machine, the first measured round trips are long too."""
+    has_named_regions = any(view.get_region(index) != get_default_region(index) for index in range(len(view.states)))
+    return has_named_regions and any(
         view.get_region(first) != view.get_region(second)
         and view.get_round_trip_s(first, second) >= MIN_DISTANT_ROUND_TRIP_S
         for first, second in combinations(range(len(view.states)), 2)
