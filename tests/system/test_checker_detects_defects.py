@@ -30,7 +30,7 @@ def run_with_defect(defect: str, behavior: Behavior, quorum: int, directory: Pat
         ("drop_saved_delta", Behavior.HONEST, 1, "durability", "which the report omits"),
         ("sign_second_revision", Behavior.HONEST, 1, "linear_chain", "not in the final chain"),
         ("skip_audit", Behavior.COPIED_DELTA, 1, "refusal", "its behavior is copied_delta"),
-        ("count_deltas_twice_for_quorum", Behavior.SHEARED_FRAME, 2, "quorum", "1 accepted deltas"),
+        ("count_deltas_twice_for_quorum", Behavior.SHEARED_FRAME, 2, "quorum", "1 accepted organizations"),
         ("upload_private_features", Behavior.HONEST, 1, "privacy", "a row of its private data"),
         ("draw_new_challenges", Behavior.SILENT_AFTER_CHALLENGE, 1, "privacy", "different seeds"),
         ("fail_every_audit", Behavior.HONEST, 1, "inclusion", "refused with audit_failed"),
