@@ -33,9 +33,9 @@ async def test_failed_transfer_is_repeated_during_one_stall(tmp_path, monkeypatc
         node_index=0,
         majority=2,
         wait_for_change=wait_for_change,
-        get_working_nodes=heartbeats.copy,
+        get_healthy_nodes=heartbeats.copy,
         get_answering_nodes=heartbeats.copy,
-        get_slow_nodes=set,
+        get_excluded_nodes=set,
         get_health_view=lambda: HealthView.build_initial(0, 3),
     )
     nodes = [SimpleNamespace(etcd_peer_url=str(index)) for index in heartbeats]

@@ -31,7 +31,7 @@ class SimulatedNode:
     def __init__(self):
         self.now, self.lost_at, self.available = 0.0, {}, dict.fromkeys(range(3), HEALTHY)
         self.monotonic = lambda: self.now
-        self.get_available_nodes = self.get_working_nodes = lambda: self.available
+        self.get_available_nodes = self.get_healthy_nodes = lambda: self.available
         self.has_overdue_heartbeat = lambda: False
         self.clock_rates = ClockRates(self.majority)
 
@@ -110,7 +110,7 @@ def test_site_that_must_leave_a_slow_node_gets_back_its_time_there(node):
     timer.record_slot(PINNED, 0)
     for time_s in (0, node.advance_time(20)):
         timer.record_transfers(2, {PINNED.participant: 0}, time_s)
-    node.get_working_nodes = lambda: dict.fromkeys(range(2), HEALTHY)
+    node.get_healthy_nodes = lambda: dict.fromkeys(range(2), HEALTHY)
     node.advance_time(TICK_S)
     assert timer.get_upload_credit(20.5) >= 20
 

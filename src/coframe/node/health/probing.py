@@ -119,7 +119,7 @@ class PeerProber:
                         self._heartbeats.clear_suspicion(node_index)
 
     def _list_slow_nodes(self) -> set[int]:
-        return self._suspected_nodes | self._heartbeats.get_slow_nodes()
+        return self._suspected_nodes | self._heartbeats.get_excluded_nodes()
 
     def _list_working_peers(self) -> list[int]:
         excluded_nodes = {self._peers.node_index, *self._list_slow_nodes()}

@@ -150,7 +150,7 @@ class CheckerSelection:
         return Fitness.WORKING if is_working else Fitness.SLOW
 
     def _update_selection(self) -> None:
-        available, working = self._peers.get_available_nodes(), self._peers.get_working_nodes()
+        available, working = self._peers.get_available_nodes(), self._peers.get_healthy_nodes()
         if self._peers.node_index not in available:
             return  # Its view of the other nodes says nothing about them.
         state, health = self._view.state, self._peers.get_health_view()

@@ -104,11 +104,11 @@ class RoundClock:
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
         self._known_losses = dict(peers.lost_at)
-        slow_nodes = available.keys() - peers.get_working_nodes().keys()
+        slow_nodes = available.keys() - peers.get_healthy_nodes().keys()
         for node_index in sorted(slow_nodes - self._known_slow_nodes):
             timer.record_abandoned_transfers(node_index, self._time_s)
         self._known_slow_nodes = slow_nodes
-        has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_working_nodes().values())
+        has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_healthy_nodes().values())
         shared = [
             heartbeat.progress
             for index, heartbeat in available.items()

@@ -91,7 +91,7 @@ class Controller:
                 await self._adopt_state(closed)
             return
         is_contended = any(
-            item.is_publishing and not item.is_stalled for item in self._peers.get_working_nodes().values()
+            item.is_publishing and not item.is_stalled for item in self._peers.get_healthy_nodes().values()
         )
         if is_contended:
             self._due_since.setdefault("contention", time.monotonic())

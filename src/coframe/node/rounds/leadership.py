@@ -46,7 +46,7 @@ async def resign_while_remote(runtime: NodeRuntime, peers: Peers) -> None:
     previous_index = None
     while True:
         await asyncio.sleep(PLACEMENT_INTERVAL_S)
-        view, healthy = peers.get_health_view(), peers.get_working_nodes()
+        view, healthy = peers.get_health_view(), peers.get_healthy_nodes()
         # A node that has just started reports no round trips, and would seem close to every node.
         candidates = [index for index, item in healthy.items() if any(item.round_trips_ms) and not item.is_stalled]
         target_index = select_better_leader(view, view.node_index, candidates)
@@ -64,15 +64,15 @@ async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
     """
     stalled_at, remaining_attempt_count = -math.inf, 0
     while True:
-        working, now = peers.get_working_nodes(), time.monotonic()
+        healthy, now = peers.get_healthy_nodes(), time.monotonic()
         others = {index: item for index, item in peers.get_answering_nodes().items() if index != peers.node_index}
-        is_slow = peers.node_index in peers.get_slow_nodes()
+        is_slow = peers.node_index in peers.get_excluded_nodes()
         if is_stalled := sum(item.is_stalled for item in others.values()) >= peers.majority:
             if now - stalled_at > SLOW_NODE_EXPIRY_S:
                 remaining_attempt_count = MAX_STALL_ATTEMPT_COUNT
             stalled_at = now
         if not (is_slow or (is_stalled and remaining_attempt_count > 0)) or not (
-            targets := [index for index in others if index in working] or list(others)
+            targets := [index for index in others if index in healthy] or list(others)
         ):
             await peers.wait_for_change()
             continue

@@ -125,49 +125,52 @@ class Peers:
     def get_available_nodes(self) -> dict[int, Heartbeat]:
         return {index: reply for index, reply in self.get_answering_nodes().items() if reply.is_available}
 
-    def get_slow_nodes(self) -> set[int]:
+    def get_excluded_nodes(self) -> set[int]:
         """Return the nodes that should get no work. Those that have been lost are among them."""
         return select_excluded_nodes(self.get_available_nodes(), self.majority)
 
-    def get_working_nodes(self) -> dict[int, Heartbeat]:
-        """Return the nodes that are available and not slow, by index."""
+    def get_healthy_nodes(self) -> dict[int, Heartbeat]:
+        """Return the nodes that are available and not excluded, by index."""
         available = self.get_available_nodes()
-        slow = select_excluded_nodes(available, self.majority)
-        return {index: heartbeat for index, heartbeat in available.items() if index not in slow}
+        excluded = select_excluded_nodes(available, self.majority)
+        return {index: heartbeat for index, heartbeat in available.items() if index not in excluded}
 
     def get_impaired_nodes(self, includes_stalled: bool) -> set[int]:
-        """Return the working nodes that cannot answer a site now, if the other working nodes are a majority.
+        """Return the healthy nodes that cannot answer a site now, if the other healthy nodes are a majority.
 
         A starting node refuses connections, and serves as soon as it accepts them, before any heartbeat says so.
         """
-        working = self.get_working_nodes()
+        healthy = self.get_healthy_nodes()
         self._started_nodes &= self.get_answering_nodes().keys()
-        self._started_nodes |= {index for index, heartbeat in working.items() if heartbeat.has_api_worker}
+        self._started_nodes |= {index for index, heartbeat in healthy.items() if heartbeat.has_api_worker}
         impaired = {
             index
-            for index, heartbeat in working.items()
+            for index, heartbeat in healthy.items()
             if (includes_stalled and heartbeat.is_stalled)
             or (index in self._started_nodes and not heartbeat.has_api_worker)
         }
-        return impaired if len(working) - len(impaired) >= self.majority else set()
+        return impaired if len(healthy) - len(impaired) >= self.majority else set()
 
     def get_rank(self) -> int | None:
         """Return the number of available nodes that precede this one, or None if this one is not available."""
-        available, slow = self.get_available_nodes(), self.get_slow_nodes()
+        available, excluded = self.get_available_nodes(), self.get_excluded_nodes()
         indices = sorted(
             available,
-            key=lambda index: (not available[index].has_certified_key, index in slow or available[index].is_stalled),
+            key=lambda index: (
+                not available[index].has_certified_key,
+                index in excluded or available[index].is_stalled,
+            ),
         )
         return indices.index(self.node_index) if self.node_index in indices else None
 
     def has_overdue_heartbeat(self) -> bool:
         """Return whether a node that sites still use may be about to be lost."""
         now = time.monotonic()
-        return any(at < now and index in self.get_working_nodes() for index, at in self._overdue_at.items())
+        return any(at < now and index in self.get_healthy_nodes() for index, at in self._overdue_at.items())
 
     def select_connected_nodes(self) -> list[int]:
-        """Return a largest set of nodes that all reach each other. It has slow nodes only if a majority needs them."""
-        for nodes in (self.get_working_nodes(), self.get_available_nodes()):
+        """Return a largest set of nodes that all reach each other. A degraded one is in it only for a majority."""
+        for nodes in (self.get_healthy_nodes(), self.get_available_nodes()):
             subsets = (subset for size in range(len(nodes), -1, -1) for subset in combinations(nodes, size))
             connected = list(next(subset for subset in subsets if _are_connected(subset, nodes)))
             if len(connected) >= self.majority:
@@ -175,8 +178,8 @@ class Peers:
         return connected
 
     async def wait_for_loss(self, node_index: int) -> NoReturn:
-        """Raise ``UnavailableError`` as soon as the node is not available, or is slow and not needed."""
-        while node_index in self.get_working_nodes() or node_index in self.select_connected_nodes():
+        """Raise ``UnavailableError`` as soon as the node is not available, or is degraded and not needed."""
+        while node_index in self.get_healthy_nodes() or node_index in self.select_connected_nodes():
             await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
         raise UnavailableError(f"node {node_index} is unavailable or slow")
 

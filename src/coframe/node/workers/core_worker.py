@@ -203,7 +203,7 @@ class CoreWorker:
         is_deadline_near = (
             active is not None and active.clock.get_time() + MAX_STALL_S > active.record.deadline_ms / 1000
         )
-        slow = self.peers.get_slow_nodes() | self.peers.get_impaired_nodes(includes_stalled=is_deadline_near)
+        slow = self.peers.get_excluded_nodes() | self.peers.get_impaired_nodes(includes_stalled=is_deadline_near)
         available = self.peers.get_available_nodes().keys()
         routing = Routing(
             tuple(sorted(slow & available)), tuple(sorted(slow - available)), health=self.peers.get_health_view()
