@@ -1,6 +1,7 @@
 """The fills that a region's nodes add before and at the close are those that replay computes."""
 
 import asyncio
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import numpy as np
@@ -34,44 +35,68 @@ def build_decided_slot(site: str, weight: int) -> Slot:
     return Slot(build_slot(site).commitment, 0, (), Verdict(None, Measurements(0, 0, 0, Q16_ONE, weight=weight)))
 
 
+class Region:
+    """The fills of one region's nodes in the federation's next round."""
+
+    def __init__(self, federation: Federation, node_indices: tuple[int, ...]) -> None:
+        self.context = context = federation.open_round()
+        self.node_indices, self.payload_reads = node_indices, asyncio.Queue()
+        self.sites = sorted(context.record.get_history().shares.sites)
+        self.contents = federation._blobs | {context.record.base_weights: context.base_weights.tobytes()}
+        self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None)
+        checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=2)
+        roster = Roster(dict.fromkeys(self.sites, "0" * 64))
+        self.nodes = [FillSum(context, self, roster, index, checkers) for index in node_indices]
+
+    async def get(self, blob):
+        if blob.kind is BlobKind.SUBMISSION:
+            self.payload_reads.put_nowait(blob)
+        return self.contents[blob]
+
+    def decide_slots(self, weights: dict[str, int]) -> None:
+        self.table.adopt_slots(build_decided_slot(site, weight) for site, weight in weights.items())
+        for site in weights:
+            self.table.mark_verified(site)
+
+    @asynccontextmanager
+    async def add_expected_terms(self, is_late: bool):
+        tasks = [asyncio.create_task(node.add_expected_terms(self.table, lambda: is_late)) for node in self.nodes]
+        yield
+        await self.check_sealed_fills()
+        for task in tasks:
+            task.cancel()
+
+    async def check_sealed_fills(self) -> None:
+        context, stripe = self.context, Stripe(0, len(self.context.base_weights))
+        accepted, total, checksum = list_submissions(self.table.slots.values()), context.create_partial_sum(), 0
+        for node in self.nodes:
+            async with node.hold_fills(accepted, (), self.node_indices) as fills:
+                total.add_exports([item.export_stripe(stripe) for item in fills.sums])
+                checksum += fills.checksum
+        expected, sums = context.create_partial_sum(), total.get_sums(stripe)
+        for term in context.list_fill_terms(accepted):
+            context.add_fill_term(term, self.contents[term.blob], expected)
+        assert sums.any() and np.array_equal(sums, expected.get_sums(stripe))
+        assert checksum % CHECKSUM_MODULUS == _native.compute_checksum(sums, 0, context._checksum_key)
+
+
 @pytest.mark.parametrize("node_indices", [(0,), (0, 1)])
 async def test_fills_that_were_added_early_or_guessed_wrongly_give_the_replayed_sum(federation, node_indices):
-    context, reads = federation.open_round(), asyncio.Queue()
-    stripe, sites = Stripe(0, len(context.base_weights)), sorted(context.record.get_history().shares.sites)
-    contents = federation._blobs | {context.record.base_weights: context.base_weights.tobytes()}
+    region = Region(federation, node_indices)
+    sites = region.sites
+    region.decide_slots({**dict.fromkeys(sites[:3], FULL_WEIGHT), sites[3]: FULL_WEIGHT // 4})
+    async with region.add_expected_terms(is_late=True):
+        assert len({await region.payload_reads.get() for _ in range(3)}) == 3  # One damped site and two absent ones.
+        region.decide_slots({sites[4]: FULL_WEIGHT})
+    assert region.payload_reads.qsize() <= 1
 
-    async def read_blob(blob):
-        reads.put_nowait(blob)
-        return contents[blob]
 
-    table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None)
-
-    def decide_slots(weights: dict[str, int]) -> None:
-        table.adopt_slots(build_decided_slot(site, weight) for site, weight in weights.items())
-        for site in weights:
-            table.mark_verified(site)
-
-    checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=2)
-    roster, blobs = Roster(dict.fromkeys(sites, "0" * 64)), SimpleNamespace(get=read_blob)
-    nodes = [FillSum(context, blobs, roster, index, checkers) for index in node_indices]
-    decide_slots({**dict.fromkeys(sites[:3], FULL_WEIGHT), sites[3]: FULL_WEIGHT // 4})
-    tasks = [asyncio.create_task(node.add_expected_terms(table, lambda: True)) for node in nodes]
-    assert [(await reads.get()).kind for _ in range(3)] == [BlobKind.SUBMISSION] * 3  # One damped site, two absent.
-    decide_slots({sites[4]: FULL_WEIGHT})
-    accepted, total, checksum = list_submissions(table.slots.values()), context.create_partial_sum(), 0
-    for node in nodes:
-        async with node.hold_fills(accepted, (), node_indices) as fills:
-            total.add_exports([item.export_stripe(stripe) for item in fills.sums])
-            checksum += fills.checksum
-    for task in tasks:
-        task.cancel()
-
-    expected = context.create_partial_sum()
-    for term in context.list_fill_terms(accepted):
-        context.add_fill_term(term, contents[term.blob], expected)
-    assert expected.get_sums(stripe).any() and np.array_equal(total.get_sums(stripe), expected.get_sums(stripe))
-    assert checksum % CHECKSUM_MODULUS == _native.compute_checksum(total.get_sums(stripe), 0, context._checksum_key)
-    later_reads = [reads.get_nowait() for _ in range(reads.qsize())]
-    assert [blob for blob in later_reads if blob.kind is BlobKind.SUBMISSION] == [
-        context.record.get_history().shares.sites[sites[4]].payload
-    ]
+async def test_fills_whose_factors_change_with_each_verdict_are_not_added_repeatedly(federation):
+    region = Region(federation, (0,))
+    async with region.add_expected_terms(is_late=False):
+        for index, site in enumerate(region.sites):
+            region.decide_slots({site: 8 + 8 * index})  # The fills exceed the total weight, which limits them.
+            await asyncio.sleep(0)
+            async with region.nodes[0]._lock:  # Any addition for this verdict has ended.
+                await asyncio.sleep(0)
+    assert region.payload_reads.qsize() <= SITE_COUNT + 1

@@ -71,9 +71,13 @@ class FillSum:
             expected -= {submission.participant for submission in decided}
             if self._node_index in node_indices and (accepted := select_accepted(decided)):
                 terms = self._list_terms(accepted, expected, node_indices)
+                terms = [term for term in terms if term.blob.kind is BlobKind.SUBMISSION]
+                # While the fills exceed their limit, each verdict changes every factor.
+                if not {term.blob for term in self._fills.terms - set(terms)}.isdisjoint(term.blob for term in terms):
+                    continue
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
-                        await self._set_terms([term for term in terms if term.blob.kind is BlobKind.SUBMISSION])
+                        await self._set_terms(terms)
         await asyncio.Event().wait()
 
     @asynccontextmanager
@@ -104,6 +108,8 @@ class FillSum:
 
     async def _set_terms(self, terms: Sequence[FillTerm]) -> None:
         previous = self._fills
+        if len(previous.terms - set(terms)) > len(previous.terms & set(terms)):
+            previous = self._fills = Fills()  # Starting from zero reads fewer blobs.
         removals = [FillTerm(term.blob, -term.factor) for term in sorted(previous.terms - set(terms), key=str)]
         if not (changes := removals + [term for term in terms if term not in previous.terms]):
             return
