@@ -76,10 +76,35 @@ A centered delta still shows its floor plan, because shelves block the robot. Ri
 
 So centering removes what the camera sees of the shelves completely. The rest is where the robot goes and stops, which is what the model is meant to learn. No transform of the frames can remove it, so we tried no simpler substitute.
 
+## Logs of several scenes
+
+Centering leaves the differences between a site's scenes, as after a rearrangement of its shelves. In pools of 12 rounds, five of 20 sites had two warehouses each.
+
+**We first concluded that nothing showed.** The first-layer method recovered none of 30 floor plans, nor did a search for differences of two. But the reconstruction term makes the *decoder* learn that difference.
+`benchmarks/privacy/several_scenes.py` scores each true difference under the projector of the decoder's last layer, in standard deviations of other pairs of warehouses. A crude search on it recovered 2 of 20 floor plans.
+
+A background varies between episodes and not within a step. So the site solves the generalized eigenproblem of its frames' covariance and that of their changes, and removes each direction with a ratio above 250 from its training examples.
+
+| Seeds 1 and 2 | Scores of the five sites | Held-out ratios, seed 1 |
+|---|---|---|
+| Centered only | 7.6, 10.7, 7.1, 6.2, 9.5; 10.1, 10.3, 6.1, 2.9, 5.8 | 0.357 / 0.323 |
+| With the projection* | −1.0, −0.9, −0.9, −0.9, 0.0; 1.3, −1.2, −1.2, −1.9, −3.3 | 0.355 / 0.323 |
+
+\* Seed 1 ran a prototype that fitted it once, to all episodes.
+
+| Logs | Ratios of the leading directions |
+|---|---|
+| One warehouse, 60 sites; the boxes move rarely | 76 to 182 |
+| Six episodes of a Unitree G1 | 38 |
+| Two warehouses | 382 to 682 |
+| Three | 335 to 536, and 231 to 288 |
+| Eight | 181 to 262, and less |
+
+So one scene is never changed, and the results above hold. **From three scenes on, the weaker differences stay below the threshold**, since they cannot be told from objects. The threshold rises for a slow or idle robot, and a sample
+of fewer than 8,192 distinct transitions is left alone. It costs 0.06 s a round, or 0.14 s if it applies. Scores and exports do not take this step, because a model tolerates a background that it was not trained on.
+No real logs of several scenes were available. A stem that is fitted to real logs keeps only their leading components, in which a background may not be separable from motion.
+
 ## What remains
 
-- **Logs of several scenes** keep the scenes' differences. In three pools of 12 rounds, five of 20 sites had two warehouses each. Neither the first-layer method nor a search for differences of two floor plans recovered any of the 30.
-  But the true differences scored from −4.8 to 5.3 standard deviations, so the weights hold something, and the decoder was not examined.
-  We considered projecting out directions that vary between episodes but not within a step. Their variance ratio is 671 for two scenes and 166 for 16, against 124 for one scene's boxes, so no threshold separates scenes from objects.
 - The predictor learns the mean of the sites' collisions. No method here reads it.
 - `full`, real images, frequent absences and turnover were not attacked with centering.

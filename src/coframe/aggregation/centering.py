@@ -19,7 +19,7 @@ def compute_frame_offset(assets: PoolAssets, frames: Int16Array) -> Int16Array:
     The state's features keep an offset of 0, because an action can be an absolute target for the state.
     """
     offset = assets.mean_frame - compute_mean_frame(frames)
-    return np.where(assets.stem.frame_projection.any(axis=(0, 1, 2)), offset, 0).astype(np.int16)
+    return np.where(assets.stem.image_mask, offset, 0).astype(np.int16)
 
 
 def shift_frames(frames: Int16Array, offset: Int16Array) -> Int16Array:

@@ -170,6 +170,11 @@ class Stem:
         return self.frame_projection.shape[0] // self.camera_count, self.frame_projection.shape[1]
 
     @property
+    def image_mask(self) -> NDArray[np.bool_]:
+        """Whether each feature shows the frames. The others show the state."""
+        return np.asarray(self.frame_projection.any(axis=(0, 1, 2)))
+
+    @property
     def state_width(self) -> int:
         return 0 if self.state is None else len(self.state.center)
 

@@ -82,7 +82,7 @@ def check_variety(
     if stem is not None and stem.state is not None:
         is_state = stem.state.projection.any(axis=0)
         state_counts = [("states", _count_distinct_rows(transitions.current[:, is_state], 0), MIN_DISTINCT_STATE_COUNT)]
-        is_image = stem.frame_projection.any(axis=(0, 1, 2))
+        is_image = stem.image_mask
         transitions = replace(transitions, current=transitions.current[:, is_image])
         public_episodes = replace(public_episodes, frame_features=public_episodes.frame_features[..., is_image])
     variety = measure_variety(transitions, public_episodes)

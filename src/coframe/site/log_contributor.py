@@ -30,6 +30,7 @@ from coframe.site.contributor import AuditResponder, Contribution, Contributor, 
 from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, InputTransform, is_centered
 from coframe.site.local_gates import predict_refusal
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
+from coframe.site.scene_differences import remove_scene_differences
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
@@ -185,7 +186,10 @@ class LogContributor(Contributor):
         except (CoframeError, OSError) as error:
             logger.warning("the input transform was not updated", cause=str(error))
         # The sample's own offset removes its background exactly, whatever the site has stored.
-        offset = compute_frame_offset(job.assets, transitions.current) if is_centered(job.config) else None
+        offset = None
+        if is_centered(job.config):
+            transitions = remove_scene_differences(job.assets.stem, transitions)
+            offset = compute_frame_offset(job.assets, transitions.current)
         return InputTransform(offset, model.load_action_map()).transform_transitions(transitions)
 
     def protect_files(self, directory: Path) -> None:
