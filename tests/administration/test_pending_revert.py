@@ -3,13 +3,17 @@
 import dataclasses
 import json
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.cli.client import run_with_client
+from coframe.client.witness import Durability, store_log
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.members import Role
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import Bundle
 from tests.administration.forged_reports import Forgery
@@ -71,8 +75,15 @@ def test_cancellation_restores_the_best_revision_and_the_history(reports: dict[i
 
 
 def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:
-    for directory in (pool.admin_directory, *(pool.directory / "members").iterdir()):
-        assert json.loads(invoke_command("replay", "--credentials", directory, "--json"))["head_revision"] == 2
+    def replay_rounds(directory: Path) -> tuple[int, bool]:
+        summary = json.loads(invoke_command("replay", "--credentials", directory, "--json"))
+        return summary["head_revision"], any("which too few sites store" in item for item in summary["unchecked"])
+
+    (site_directory,) = (pool.directory / "members").iterdir()
+    assert replay_rounds(pool.admin_directory) == (2, False)
+    assert replay_rounds(site_directory) == (2, True)  # The site has not run since round 8 opened.
+    durability = run_with_client(site_directory, lambda client: store_log(client, site_directory, Role.SITE, 60))
+    assert (durability, replay_rounds(site_directory)) == (Durability.FINAL, (2, False))
 
 
 @pytest.mark.parametrize("round_number", [6, 8])

@@ -16,6 +16,7 @@ class Reason(StrEnum):
     NOT_FOUND = "not_found"
     CONFLICT = "conflict"
     APPROVAL_REQUIRED = "approval_required"  # The request is stored, and applies once another administrator agrees.
+    SECRET_WITHHELD = "secret_withheld"  # The end of the skipped round is not final yet.
     INVALID_SIGNATURE = "invalid_signature"
     NOT_ON_ROSTER = "not_on_roster"
     SUSPENDED = "suspended"

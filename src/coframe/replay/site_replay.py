@@ -68,9 +68,17 @@ class SiteReplay:
         recomputer.omit_withheld_episodes()
         recomputer.limit_downloads_for_site()
         self._previous = await self._fetch_previous_extract(history)
+        head_round = history.revisions[-1].message.round_number
         for index, result in enumerate(signed.message for signed in history.results):
             with locate_errors(f"round {result.round_number}"):
-                self._previous = None if is_round_lost(result) else await self._check_round(recomputer, history, result)
+                try:
+                    is_lost = is_round_lost(result)
+                    self._previous = None if is_lost else await self._check_round(recomputer, history, result)
+                except RefusalError as error:
+                    if error.reason != Reason.SECRET_WITHHELD or result.round_number <= head_round:
+                        raise
+                    self._omissions.append(f"skipped rounds from {result.round_number} on, which too few sites store")
+                    break
             if on_progress is not None:
                 on_progress(index + 1, len(history.results))
         summary = summarize_history(history, self._submission_count, self._accepted_count, self._list_unchecked())
@@ -123,9 +131,10 @@ class SiteReplay:
         try:
             return await self._client.get_report_extract(history.first_round - 1)
         except RefusalError as error:
-            if error.reason != Reason.NOT_FOUND:
+            if error.reason not in (Reason.NOT_FOUND, Reason.SECRET_WITHHELD):
                 raise
-        self._omissions.append(f"what round {history.first_round} carries over from a round that the pool has deleted")
+            action = "has deleted" if error.reason == Reason.NOT_FOUND else "withholds"
+        self._omissions.append(f"what round {history.first_round} carries over from a round that the pool {action}")
         return None
 
     def _list_unchecked(self) -> list[str]:

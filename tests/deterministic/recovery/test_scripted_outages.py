@@ -14,7 +14,7 @@ from coframe.client.transport import PoolClient
 from coframe.node.recovery.replies import ReplyRecorder
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
@@ -26,6 +26,7 @@ from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior
 from tests.deterministic.schedule import run_scenario
 from tests.deterministic.sites import LONG_POLL_MS, create_client
 from tests.deterministic.world import SITE_HOST, World
+from tests.node.api_pool import expect_refusal
 
 
 class ForkError(Exception):
@@ -143,12 +144,13 @@ class Script(RecoverySchedule):
             site.stop()
         await self.wait_until(lambda: self._checker.round_state.result.skip is not None)
         number, client = self._checker.round_state.result.round_number, create_client(self._pool, "site0")
-        extract = self._reader.start_task(client.get_report_extract(number))
-        await asyncio.sleep(10)
-        assert not extract.done()  # A rollback could continue the round, whose challenges the secret fixes.
+        with expect_refusal(Reason.SECRET_WITHHELD):  # A rollback could reopen the round.
+            await self._reader.start_task(client.get_report_extract(number))
         self._sites[1].start()
-        await self.wait_until(extract.done)
-        assert extract.result().record.round_number == number
+        assert (await self._reader.start_task(client.get_report_extract(number))).record.round_number == number
+        self._sites[1].stop()
+        await self._start_command(partial(self._set_last_round, last_round=0))  # An entry that is not final.
+        assert (await self._reader.start_task(client.get_report_extract(number))).record.round_number == number
 
     async def roll_back_before_the_first_appointment(self) -> None:
         await self._start_command(PoolClient.get_member)

@@ -11,11 +11,7 @@ from coframe.admin.ports import allocate_loopback_address
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, load_credentials, save_credentials
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, PoolClient
-from coframe.node.runtime import open_metadata
-from coframe.node.state.site_releases import RELEASE_PREFIX, SiteRelease
-from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
-from coframe.protocol.status import STATUS_PATH, PoolStatus
 from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -30,25 +26,6 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
         await resizing._change_node_count(3)
         urls = (await node_changes.fetch_node_status(client)).node_set.list_api_urls(tls=True)
         client.connection.set_node_urls(urls)
-
-        # A site of an earlier release knows only node 0 until a round opens.
-        async with open_metadata(cluster.get_node_directory(0)) as store:
-            await store.transact({}, {RELEASE_PREFIX + "a": encode_message(SiteRelease("0.3.0", 3))})
-
-        async def is_waiting_for_round() -> bool:
-            """Each node first waits for the running sites, from the start of its own worker."""
-            step = (await node_changes.fetch_node_status(client)).pending_step
-            assert "waiting for the next round" in step or "waiting for the running sites" in step
-            return "waiting for the next round" in step
-
-        await wait_until(is_waiting_for_round)
-
-        async def has_final_margin() -> bool:
-            durability = (await client.request("GET", STATUS_PATH, PoolStatus)).durability
-            assert durability.tolerated_failure_count == 0
-            return "survives no further node failure" in durability.description
-
-        await wait_until(has_final_margin)
 
         # A round that no site has seen announces nothing.
         await pool.allow_rounds(2)

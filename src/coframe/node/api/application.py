@@ -67,6 +67,7 @@ STATUS_CODES = {
     Reason.UNAUTHENTICATED: 401,
     Reason.FORBIDDEN: 403,
     Reason.APPROVAL_REQUIRED: 403,
+    Reason.SECRET_WITHHELD: 403,
     Reason.NOT_ON_ROSTER: 403,
     Reason.SUSPENDED: 403,
     Reason.NOT_FOUND: 404,

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from coframe.aggregation.assets import decode_assets
 from coframe.node.api.context import ApiContext
+from coframe.node.recovery.round_ends import wait_for_final_end
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
@@ -57,8 +58,10 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
 
 async def authorize_secret(context: ApiContext, round_number: int) -> None:
     """If a rollback reopened the round, a site with its secret could search for a forgery that passes the audit."""
-    if round_number > (await context.ledger.find_final_head(context.view.state)).round_number:
-        await context.ledger.log.require_final_tail()
+    is_final = round_number <= (await context.ledger.find_final_head(context.view.state)).round_number
+    if not (is_final or await wait_for_final_end(context.ledger.log, context.runtime.keys, round_number)):
+        message = f"the secret of round {round_number} is withheld until enough sites have stored the pool log"
+        raise RefusalError(Reason.SECRET_WITHHELD, message)
 
 
 async def _may_be_submitted(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:

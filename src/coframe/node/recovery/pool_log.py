@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
-from coframe.concurrency.timing import FAILOVER_S, TICK_S
+from coframe.concurrency.timing import TICK_S
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.entry_content import BLOCK_SIZE, EventKind, compute_snapshot_block_size, encrypt_content
 from coframe.node.recovery.event_records import EVENT_PREFIX, build_event_record
@@ -116,17 +116,6 @@ class PoolLog:
     async def require_final(self, revision_number: int) -> None:
         if await self.limit_to_final(revision_number) < revision_number:
             raise UnavailableError(f"revision {revision_number} is withheld until enough sites have stored its entry")
-
-    async def require_final_tail(self) -> None:
-        """Wait briefly until the sites have stored every entry so far, unless no site is a witness."""
-        state = await self.refresh()
-
-        def is_final() -> bool:
-            return self.state.mode == state.mode and self.state.final_index >= state.tail.index
-
-        has_sites = any(change.witnesses.names for change in await self.read_witnesses(state))
-        if has_sites and not (state.is_serving and await self.changes.wait_until(is_final, FAILOVER_S)):
-            raise UnavailableError(f"the reply is withheld until enough sites have stored log entry {state.tail.index}")
 
     async def swap_state(
         self,
