@@ -2,7 +2,7 @@
 
 import pytest
 
-from coframe.node.detection.round_trips import WINDOW_S, RoundTripEstimator
+from coframe.node.detection.round_trips import CONFIRMATION_COUNT, WINDOW_S, RoundTripEstimator
 from coframe.protocol.health import HealthView, NodeState
 
 
@@ -35,6 +35,18 @@ def test_estimate_ignores_handshakes_queues_and_small_changes(durations_s, expec
     for now, duration_s in enumerate(durations_s):
         estimator.record_sample(duration_s, now)
     assert estimator.round_trip_ms == expected_ms
+
+
+@pytest.mark.parametrize(
+    ("durations_ms", "expected"),
+    [([270, 225, 90, 130, 37, 60, 22, 45, 24, 4], {0}), ([290, 71, 95, 70, 73, 140, 72, 75], {0, 70})],
+)
+def test_busy_machine_never_appears_distant(durations_ms, expected):
+    estimator, estimates_ms = RoundTripEstimator(CONFIRMATION_COUNT), set()
+    for now, duration_ms in enumerate(durations_ms):
+        estimator.record_sample(duration_ms / 1000, now)
+        estimates_ms.add(estimator.round_trip_ms)
+    assert estimator.is_measured and estimates_ms == expected
 
 
 def test_estimate_follows_a_longer_route_within_two_windows():

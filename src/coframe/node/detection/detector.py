@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
 from coframe.node.detection.heartbeats import Heartbeat
-from coframe.node.detection.round_trips import WINDOW_S, RoundTripEstimator
+from coframe.node.detection.round_trips import CONFIRMATION_COUNT, WINDOW_S, RoundTripEstimator
 from coframe.protocol.health import HealthView, NodeState
 
 # A node that lagged longer ago may have recovered, so it is named only while the others remain a majority.
@@ -35,7 +35,7 @@ class FailureDetector:
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.probed_nodes: set[int] = set()  # Suspected for their link or disk, until they pass the probes.
         self._lagged_at: dict[int, float] = {}  # Suspected for ``SLOW_NODE_EXPIRY_S`` from then.
-        self._round_trips = [RoundTripEstimator() for _ in range(node_count)]
+        self._round_trips = [RoundTripEstimator(CONFIRMATION_COUNT) for _ in range(node_count)]
         self._rates = [(0, -math.inf)] * node_count  # The highest recent bytes a second, and its time.
 
     def record_reply(self, node_index: int, reply: Heartbeat | None, sent_at: float, now: float) -> None:

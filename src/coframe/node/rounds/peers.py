@@ -244,8 +244,9 @@ class Peers:
             self._view.record_unseen_round(round_number, unseen_times, self.majority)
 
     async def _poll_peer(self, node_index: int) -> None:
+        round_trip_s = 0.0
         while True:
-            sent_at, link_s = time.monotonic(), HEARTBEAT_ROUND_TRIP_COUNT * self.detector.get_round_trip_s(node_index)
+            sent_at, link_s = time.monotonic(), HEARTBEAT_ROUND_TRIP_COUNT * round_trip_s
             self._overdue_at[node_index] = sent_at + 2 * HEARTBEAT_INTERVAL_S + link_s
             try:
                 async with asyncio.timeout(HEARTBEAT_TIMEOUT_S + link_s):
@@ -256,6 +257,8 @@ class Peers:
             self._record_times(node_index, reply, sent_at)
             reply, previous = reply and reply.remove_times(), self.detector.replies.get(node_index)
             self.detector.record_reply(node_index, reply, sent_at, time.monotonic())
+            if round_trip_s != (round_trip_s := self.detector.get_round_trip_s(node_index)):
+                logger.info("round_trip_changed", peer=node_index, round_trip_s=round_trip_s)
             if reply is not None and previous is not None:
                 previous = replace(previous, progress=reply.progress)  # It changes all the time, and wakes nobody.
             if reply != previous:
