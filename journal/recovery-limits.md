@@ -11,6 +11,7 @@ A restart pays one read of those blobs for each plan; that was not timed. Six sc
 
 - My first version checked the roster of an open round only. An opening does not store a roster again that the last report names, so a paused pool still stalled.
 - It would also have turned a start with unmounted volumes into the loss of every round, whose blobs collection then deletes. So disks that lack even the first report are left alone, unless at most one round has ended.
+- The simulator, which no longer copies these blobs to every node before a rollback, then found a site that got `not_found` for such a round's outcome during the recovery. It now gets `unavailable`.
 - Appending one placeholder round instead would rewrite nothing. But sites would wait for an outcome that no node can build, and every later backup would fail.
 
 **Two revisions with one number at the upgrade.** The nodes asked the sites only for later headers. They now ask from the head's number on. A different header there means that the earlier release forked, and nothing says which side is right,
@@ -20,6 +21,7 @@ so the pool stays read-only and says so. The administrator starts it from other 
 
 **The secret of a skipped round.** I found this one while reasoning about the second draw below. A skip does not wait for finality, and a site could fetch its report's extract, which has the round's secret.
 If a rollback then reopened the round, that site could search offline for a forgery that passes. The secret is now withheld until the round's end is final. The outcome itself still does not wait.
+My first version required the whole log to be final and answered `unavailable`, so a site's `replay` failed whenever too few sites ran. The nodes now find the entry of that round's end, and the replay lists a withheld round as unchecked.
 
 ## Inherent
 

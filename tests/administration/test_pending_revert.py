@@ -80,8 +80,9 @@ def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:
         return summary["head_revision"], any("which too few sites store" in item for item in summary["unchecked"])
 
     (site_directory,) = (pool.directory / "members").iterdir()
+    abort_next_round(pool)  # The site runs only inside ``call_api``, so it does not store this round's end.
     assert replay_rounds(pool.admin_directory) == (2, False)
-    assert replay_rounds(site_directory) == (2, True)  # The site has not run since round 8 opened.
+    assert replay_rounds(site_directory) == (2, True)
     durability = run_with_client(site_directory, lambda client: store_log(client, site_directory, Role.SITE, 60))
     assert (durability, replay_rounds(site_directory)) == (Durability.FINAL, (2, False))
 

@@ -14,6 +14,7 @@ from coframe.protocol.encoding import decode_message, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import LogEntry, LogHead, LogSegment
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult
+from coframe.protocol.signatures import merge_signatures
 from coframe.replay.pool_history import PoolHistory
 from tests.deterministic.metadata import SimulatedEtcd
 from tests.deterministic.nodes import SimulatedPool, get_signer
@@ -72,7 +73,11 @@ def _build_restored_records(pool: SimulatedPool, records: dict[str, bytes]) -> d
     def decode_records(prefix: str, message_type: type) -> list:
         return [decode_message(records[key], message_type) for key in sorted(records) if key.startswith(prefix)]
 
-    state, sign_message = decode_message(records[LOG_STATE_KEY], LogState), get_signer("node0").sign_message
+    def sign_message(message):
+        """As the nodes of all regions do."""
+        return merge_signatures([get_signer(f"node{host.index}").sign_message(message) for host in pool.world.nodes])
+
+    state = decode_message(records[LOG_STATE_KEY], LogState)
     revisions = decode_records(ledger.REVISION_PREFIX, Revision)[: state.final_revision + 1]
     results = [
         item for item in decode_records(ledger.RESULT_PREFIX, RoundResult) if item.head_revision < len(revisions)

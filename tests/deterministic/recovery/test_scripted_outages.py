@@ -111,6 +111,8 @@ class Script(RecoverySchedule):
             "weights": state.head.weights,
         }
         self.restart_nodes(lost_blob=blobs[name])
+        client = create_client(self._pool, "site0")
+        assert await self._reader.start_task(client.get_outcome(state.result.round_number, LONG_POLL_MS))
         await self._start_command(partial(self._set_last_round, last_round=None))
         await self._run_final_round()
 

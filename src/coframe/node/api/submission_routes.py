@@ -6,6 +6,7 @@ from aiohttp import web
 
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.rounds.ending import abort_round
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
@@ -110,7 +111,13 @@ async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response
     await call.wait_until(lambda: context.view.state.ended_round_number >= round_number)
     if context.view.state.ended_round_number < round_number:
         return web.Response(status=204)
-    ended = await context.records.get_ended_round(context.view.state, round_number)
+    was_serving = context.ledger.log.state.is_serving
+    try:
+        ended = await context.records.get_ended_round(context.view.state, round_number)
+    except RefusalError:
+        if not was_serving:  # The recovery replaces a report that no node has.
+            raise RecoveringError from None
+        raise
     if not await _wait_for_finality(call, ended.result.head_revision, deadline - time.monotonic()):
         return web.Response(status=204)
     submission, revision = ended.submissions.get(member.name), ended.report.revision
