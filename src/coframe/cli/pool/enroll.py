@@ -64,7 +64,10 @@ def enroll_members(
     if as_json:
         print_json(enrollments)
         return
-    print_table(["Name", "Role", "Outcome", "Invitation", "Organization"], map(astuple, enrollments))
+    rows = [
+        (*astuple(item)[:-1], None if item.organization == item.name else item.organization) for item in enrollments
+    ]
+    print_table(["Name", "Role", "Outcome", "Invitation", "Organization"], rows)
     if any(enrollment.invitation for enrollment in enrollments):
         click.echo("Send each invitation over a private channel. Its member redeems it with `coframe site join`.")
 

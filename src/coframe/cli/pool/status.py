@@ -76,7 +76,7 @@ def list_members(credentials: Path, csv_path: Path | None, as_json: bool) -> Non
             item.description,
             item.release,
             item.public_key and item.public_key[:16],
-            item.organization,
+            None if item.organization == item.name else item.organization,
         )
         for item in members
     ]
