@@ -14,7 +14,7 @@ The protocol needs 5 requests, 4 replicated writes and 5 transactions, and a tra
 | The payload waited for the pin | 1 for a small payload, 2 for a large one | The pin runs beside the upload and its replication. The save waits for it. |
 | A batch waited up to 100 ms for the one in flight | | Until the next tick of 50 ms |
 | Every etcd call over 0.3 s was sent again, and each copy is a Raft entry | | The interval follows the measured latency. |
-| New connections, and slow start | The rest | Warm connections, and [BBR on long paths](congestion-control.md) |
+| New connections, and slow start | The rest | Warm connections, and BBR on long paths |
 
 ## Result
 

@@ -11,6 +11,7 @@ from coframe.concurrency.tasks import TaskCache
 from coframe.node import http_buffers
 from coframe.node.api import chain_routes
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.members import Role
 
 
 async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
@@ -27,7 +28,9 @@ async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
     )
 
     async def handle_download(request):
-        response = await chain_routes.get_blob(SimpleNamespace(request=request, context=context), None)
+        response = await chain_routes.get_blob(
+            SimpleNamespace(request=request, context=context), SimpleNamespace(role=Role.SITE)
+        )
         is_released.set()
         return response
 
