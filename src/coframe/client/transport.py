@@ -29,7 +29,7 @@ from coframe.protocol.api import (
 )
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, encode_message, hash_bytes
+from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
@@ -120,7 +120,15 @@ class PoolClient:
             if status.receipt is None:
                 if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
                     raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")
-                status = await upload.send_remainder(attempt, status.upload_offset, is_pipelined)
+                # A pipelined pin may have lost to another commitment of this site. A plain one names that conflict.
+                try:
+                    status = await upload.send_remainder(attempt, status.upload_offset, is_pipelined)
+                except RefusalError as error:
+                    if not is_pipelined or error.reason is not Reason.PAYLOAD_HASH_MISMATCH:
+                        raise
+                    return await upload_remainder(attempt)
+                if is_pipelined and status.commitment_hash != hash_message(commitment.message):
+                    return await upload_remainder(attempt)
             if status.receipt is None:
                 raise UnavailableError("the node received the payload but returned no receipt")
             return status
