@@ -61,7 +61,7 @@ So the second region costs about as much as the check that it replaces, and **a 
 | Blob reads on threads, beyond the third node's | 6 |
 | The event loop, beyond the third node's | 10 to 12 |
 
-Two evaluations alone are half of the 320 ms that all of 0.4.0's core workers needed here. Half of the cost therefore needs a faster evaluation; the work around it is a sixth.
+Two evaluations alone are half of the 320 ms that all of 0.4.0's core workers needed here. Half of the cost therefore needs a faster evaluation; the blob reads and the event loop are 15%.
 With `small`, a checking node's loop needs 9 to 10 ms a delta more than the third node's. About 5 of those fetch the missing shards of the payload and the three answers, and sending attestations takes 0.4.
 A later change stopped adding fills again after each verdict, and is not in these figures.
 
@@ -79,7 +79,7 @@ The gates now run before the answers only near the close. That saves a decoding,
 | 3 + 2 + 2 | Killed | 0.22 | 3.3 | 308 |
 | 3 + 2 + 2 | Frozen | 2.20 | 4.9 | 313 |
 
-**Schedules.** 1,600 with shared regions, of which about two thirds have a wrong one beside their other faults, recorded no wrong verdict and named no node without a fault.
+**Schedules.** 1,600 with shared regions, of which about half have a wrong one beside their other faults, recorded no wrong verdict and named no node without a fault.
 Ten showed that a pipelined commitment hid `conflicting_commitment` from the site, which is fixed.
 
 ## What it costs

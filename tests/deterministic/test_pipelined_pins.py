@@ -17,7 +17,9 @@ def test_second_commitment_of_a_site_is_refused_as_a_conflict(monkeypatch):
 
     monkeypatch.setattr(NodeDistances, "__init__", initialize_as_measured)
     world = World(0, node_count=3)
-    scenario = Scenario("", 3, 1, FORMAT_VERSION, POLICY, (Behavior.HONEST, *(Behavior.EQUIVOCATOR,) * 12), ())
+    for host in world.nodes:
+        host.metadata_delay_s = 0.3  # So that both of a site's pins start before either is visible.
+    scenario = Scenario("", 3, 1, FORMAT_VERSION, POLICY, (Behavior.HONEST, *(Behavior.EQUIVOCATOR,) * 40), ())
     report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
     assert violation is None
     assert report is not None
