@@ -54,7 +54,23 @@ In the second row, each site and the held-out episode also have their own static
 | One scene | 0.50, 0.75, 0.47 | 0.51, 0.56, 0.52 | 0.54, 0.75, 0.52 |
 | A pattern each | 0.58, 0.79, 0.52 | 0.51, 0.56, 0.52 | 0.53, 0.82, 0.54 |
 
-Such pools vary by 0.1 between seeds, so this only excludes a large loss.
+Such pools vary by 0.1 between seeds. On 12 splits of one scene and 24 rounds, with the offset of the three sites' episodes, centering changed the ratios by +0.007 ± 0.023 / −0.028 ± 0.038.
+
+**The other rules with centered sites,** scored on centered frames:
+
+| Run | Result | Without centering |
+|---|---|---|
+| 30% absent, seed 13: the eight methods | 1 of 20 (others 2.7%; mean best AUC 0.900 against 0.871) | 3 of 20, another seed |
+| Three sites leave and three join, seed 14 | 0 of 20 (others 1.3%) | 1 of 20, another seed |
+| Cameras turn by 30°, with stale withheld episodes: the share of the gain with fresh ones. Seed 11 after 960 rounds, seeds 12 and 13 after 64. | 99%, 99%, 99% | 99%, 98%, 99% |
+| New backdrops after 960 rounds: the 1-step ratio at once, and after 16 rounds | 0.297, 0.285 | 0.623, 0.399 |
+| 6 of 20 hostile, seeds 7 to 9: two known attacks; the adapted one | 97% to 99%; 89%, 90%, 90% | 97% to 100%; 88%, 89%, 90% |
+| 30 of 100: one known attack; the adapted one | 97% to 99%; 87%, 92%, 92% | 97% to 98%; 85%, 89%, 90% |
+| Relative weight of a site with twice the contrast, twice the speed, or 256 transitions, against version 4 | 128%, 117%, 94% | 91%, 100%, 96% |
+| The same with half the contrast | **76%** | 123% |
+
+The hostile sites' own episodes were centered too, but their settings were not tuned again. The site with half the contrast misses the target of 85%. In the run that we examined, its deltas raise the validation ratios and have no gain
+from round 2 on, so the gates work as designed. It needs a gain in the site's input transform. The stored results of the other attacks had an uncentered control, so we deleted them; [reputation.md](reputation.md) has their figures.
 
 ## Steady shares stay
 
@@ -107,4 +123,4 @@ No real logs of several scenes were available. A stem that is fitted to real log
 ## What remains
 
 - The predictor learns the mean of the sites' collisions. No method here reads it.
-- `full`, real images, frequent absences and turnover were not attacked with centering.
+- `full` and real images were not attacked. The cost of turnover in learning was not measured again.
