@@ -19,7 +19,7 @@ TRAINING_S = 12.0
 OUTAGE_S = 40.0
 
 
-def run_takeover(world: World, regions: str, verdict_count: int):
+def run_takeover(world: World, regions: str, verdict_count: int, training_s: float = TRAINING_S):
     """Region a fails at a verdict. Return the report, the violation, and the standby's count of additions."""
 
     def kill_region(event) -> None:
@@ -33,7 +33,7 @@ def run_takeover(world: World, regions: str, verdict_count: int):
         Fault("kill_node", "region_lost", index, 0.0, OUTAGE_S, 0, False) for index in range(regions.count("a"))
     )
     policy = replace(POLICY, deadline_ms=60_000, challenge_timeout_ms=30_000)
-    scenario = Scenario("", len(regions), 1, FORMAT_VERSION, policy, BEHAVIORS, faults, TRAINING_S, regions=(*regions,))
+    scenario = Scenario("", len(regions), 1, FORMAT_VERSION, policy, BEHAVIORS, faults, training_s, regions=(*regions,))
     report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
     standby = f"node{len(regions) - 1}/core"
     return report, violation, sum(event.name == "delta_added" and event.process == standby for event in world.trace)
@@ -53,6 +53,15 @@ def test_standby_imports_the_sum_instead_of_reading_the_payloads(regions, verdic
     times = get_first_times(world)
     assert times["sum_imported"] < times["state_ended"] < times["fault_started"] + OUTAGE_S
     assert added_count <= len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
+
+
+def test_standby_imports_the_sum_if_most_verdicts_arrive_just_before_the_loss():
+    world = World(0, 3)
+    world.answer_upload_s = 2.0
+    _, violation, _ = run_takeover(world, "abc", MIN_NEW_DELTA_COUNT - 1, training_s=0.5)
+    assert violation is None
+    counts = [event.fields["delta_count"] for event in world.trace if event.name == "sum_imported"]
+    assert sum(counts) > len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
 
 
 def create_world_with_wrong_survivor() -> World:

@@ -71,7 +71,6 @@ class SumTransfer:
         self._keys, self._control, self._peers, self._checkers = keys, control, peers, checkers
         self._table, self._accumulator = table, accumulator
         self._checksums: dict[str, RegionChecksum] = {}  # By region.
-        self._polled_count = 0  # Of accepted deltas, at the last poll.
         (self._stripe,) = accumulator.context.split_stripes(1)
         accumulator.fetch_sum = self._fetch_sum
 
@@ -113,9 +112,14 @@ class SumTransfer:
     async def poll_checksums(self) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if self._is_standby() and self._table.accepted_count >= self._polled_count + MIN_NEW_DELTA_COUNT:
-                self._polled_count = self._table.accepted_count
-                await asyncio.gather(*(self._poll_region(*item) for item in self._checkers.regions.items()))
+            if self._is_standby():
+                regions = [item for item in self._checkers.regions.items() if self._is_outdated(item[0])]
+                await asyncio.gather(*(self._poll_region(*item) for item in regions))
+
+    def _is_outdated(self, region: str) -> bool:
+        """A sum takes a delta long before its verdict, and in a burst most verdicts arrive together."""
+        covered_count = len(self._checksums[region].deltas) if region in self._checksums else 0
+        return self._table.accepted_count + len(self._table.pending) >= covered_count + MIN_NEW_DELTA_COUNT
 
     def _is_standby(self) -> bool:
         """Whether this node alone is the next region."""
