@@ -1,0 +1,52 @@
+# etcd across regions, and a region's loss
+
+## The leader that paused itself
+
+A leader behind a congested link keeps its followers through Raft heartbeats, while nobody can read through it. So its supervisor paused it when a majority of the supervisors was silent or had no quorum.
+After the loss of two nodes, one more slow probe made that majority. The two other voters could elect nobody, and the pool had no quorum until the pause ended.
+
+| Rule | Verdict |
+|---|---|
+| Count only supervisors that answer | A congested link silences them too, so the original fault would return. |
+| Ask the core worker's failure detector | The rule exists for the case in which heartbeats fail. |
+| **Pause only if Raft has heard a majority of other voters during the stall** | Chosen. etcd's `etcd_network_peer_received_bytes_total` shows it for each member. It is the same evidence that keeps the leader in office. |
+
+`test_leader_keeps_running_if_the_other_running_voters_are_no_majority` fails without it, and the earlier test of a congested leader still passes.
+
+## Timeouts
+
+The supervisor measures round trips with its status requests, since it must start etcd before any core worker runs. A request that is late continues in the background: on a new connection it takes three
+round trips, so above 330 ms the fixed timeout of 1 s would have ended every attempt. A pool with links of 300 to 450 ms now starts, and survives a region's loss.
+
+The election timeout is at least three round trips, not the ten that etcd's guide suggests. By arithmetic, with pre-vote, two candidates split the vote only if they start within half a round trip. At 250 ms, a longer timeout lowers that
+chance, but lengthens each attempt as much; ten round trips would alone take 2.5 to 5 s. A longer timeout for the remote member alone does not help, since it refuses to vote until its own timeout has passed.
+
+The quorum probe gets four more round trips: a read can wait for the previous one, and each goes to the leader and on to a majority.
+
+## The leader's place
+
+A write takes the round trip to the leader, and the leader's to a majority. With regions of 2, 2 and 1 nodes and links of 70, 150 and 250 ms, the mean is 128, 148 or 310 ms. A leader hands over only for a factor of 1.5, so
+it leaves the remote region, but does not move between the two others, or during the loss of one. We did not measure this change alone.
+
+## Measurements
+
+`benchmarks.rounds.region_rounds failover`: 48 `small` sites arrive over 16 s, and a region of two nodes is paused (rounds 1 and 2) or killed (3 and 4) after a quarter of the bytes. Real TCP, on four cores of a busy machine.
+
+| Version | `max_receipt_gap_s` | `round_s` | Pauses of the leader | Changes of a member's status |
+|---|---|---|---|---|
+| 0.4.0 | 9.6, 1.5, 14.2, 1.5 | 39, 31, 50, 29 | 2 | 65 |
+| This entry's changes, with the old blob limits and CUBIC | 2.3, 2.0, 4.3, 1.8 | 33, 27, 32, 25 | 0 | 29 |
+| Also [the failure detector](failure-detector.md) and the new publication | 3.1, 2.6, 2.2, 1.4 | 22, 21, 24, 20 | 0 | 18 |
+FAILOVER_ROW
+
+In the third row the lost region held etcd's leader each time, and the first new receipt came 2.6, 2.5, 2.2 and 1.3 s after the fault.
+
+`other-faults`, with 18 sites, one run. A healthy round took 10.7 s.
+
+| Region a or b | `round_s` | First new receipt, s |
+|---|---|---|
+| Is cut off, and still reaches its sites | 14.4 | 3.0 |
+| Is killed after the last answer | 14.5 | |
+| Returns with empty disks | 14.7 | 2.9 |
+
+Its two nodes served again 13 to 22 s after their start. In a young cluster about 10 s of that pads etcd's log, 32 entries to a round trip.
