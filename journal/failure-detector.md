@@ -49,7 +49,7 @@ The gain of these limits alone is in [congestion control](congestion-control.md)
 | The supervisor repeats no check while its member has applied nothing; the probes move to the core worker | 0.155 | 0.149 | 0.099 | 0.040 | 0.033 | 0.48 |
 | Heartbeats and reports every second while quiet; maintenance rereads only after a write; one status call for each quorum probe | 0.129 | 0.073 | 0.078 | 0.034 | 0.023 | 0.34 |
 
-IDLE_ALTERNATED
+Side by side with release 0.4.0, twice: 0.46 and 0.46 cores against 0.32 and 0.32. An open round adds the round clock's timers, and was not measured.
 
 **The goal of 0.1 is missed.** Three etcd members with no client use 0.049 cores at the heartbeat of 50 ms, 0.034 at 100 ms and 0.020 at 1 s. So our guess that one detector would remove most of the load was wrong:
 heartbeats and reports were about a fifth of it. What remains is about 27 etcd calls a second, and the timers of 18 Python processes.

@@ -1,5 +1,7 @@
 # One view of the peers' health
 
+[One failure detector](failure-detector.md) has since replaced the marker files.
+
 ## Problem
 
 In 0.2.0 a node learned that a peer was slow only from blob writes or a reduction. Between rounds there are none, so a link of 0.1 MB/s on

@@ -37,9 +37,9 @@ it leaves the remote region, but does not move between the two others, or during
 | 0.4.0 | 9.6, 1.5, 14.2, 1.5 | 39, 31, 50, 29 | 2 | 65 |
 | This entry's changes, with the old blob limits and CUBIC | 2.3, 2.0, 4.3, 1.8 | 33, 27, 32, 25 | 0 | 29 |
 | Also [the failure detector](failure-detector.md) and the new publication | 3.1, 2.6, 2.2, 1.4 | 22, 21, 24, 20 | 0 | 18 |
-FAILOVER_ROW
+| The same, with the later changes of the upload path | 3.8, 2.9, 2.5, 2.2 | 22, 20, 25, 21 | 0 | 19 |
 
-In the third row the lost region held etcd's leader each time, and the first new receipt came 2.6, 2.5, 2.2 and 1.3 s after the fault.
+In the third row the lost region held etcd's leader each time, and the first new receipt came 2.6, 2.5, 2.2 and 1.3 s after the fault; in the fourth, after 3.1, 1.9, 2.5 and 2.2 s. Each row is one run.
 
 `other-faults`, with 18 sites, one run. A healthy round took 10.7 s.
 
