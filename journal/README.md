@@ -23,7 +23,7 @@ current workloads.
 | Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [a pretrained encoder](pretrained-encoder.md) |
 | Learning | [Alignment](alignment.md), [naming the sites where the model fails](site-error-reports.md), [adapting it there](site-adaptation.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md), [evaluation and publication](evaluation-pipeline.md), [the frame prior](frame-prior.md), [stalled pools](stalled-pools.md), [small pools and recipe changes](small-pools.md), [the gates of version 2](gates-version-2.md) and [of version 3](gates-version-3.md), [two reviews of them](gate-review.md), [the spectral filter](spectral-filter.md), [its penalties](coalition-penalties.md), [momentum, fewer bytes and the gates' cost](update-and-momentum.md), [the rounding step of large pools](upload-rounding.md) |
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md), [shares](audit-shares.md), [refusal bounds](audit-bounds.md), [the trace](audit-trace.md), [version 3's bytes and speed](audit-version-3.md), [the verifier in C](audit-verifier.md), [the trace in memory](audit-memory.md), [the fixed cost of the answers](audit-answers.md), [forgers that influence the draws](audit-influence.md), [the warm-up](audit-warmup.md), [a review of version 3](audit-review.md), [every forgery's refusal rate](audit-detection.md), [wide models and the forgeries' harm](audit-width-and-harm.md) |
-| Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [the default quorum](default-quorum.md), [report proofs](report-proofs.md) |
+| Rounds | [The round protocol](round-protocol.md), [the close in two regions](two-region-publication.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [the default quorum](default-quorum.md), [report proofs](report-proofs.md) |
 | Access | [Who reads a delta](delta-access.md), [hiding the sites from each other](site-anonymity.md), [blind separation](blind-separation.md), [what a delta discloses](privacy-measurements.md), [recipe limits](recipe-limits.md), [the site's default limits](site-limit-defaults.md), [users' files](user-files.md), [certificates](certificates.md) |
 | Upgrade | [One owner for each format](round-format.md), [mixed releases](mixed-releases.md), [the record](upgrade-record.md), [converting the weights](upgrade-conversion.md) |
 | Blobs | [The data path](data-path.md), [the upload scheduler](upload-scheduler.md), [its order under saturation](ingest.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md), [one view of the peers' health](peer-health.md) |
