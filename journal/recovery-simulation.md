@@ -55,6 +55,11 @@ The checker looked at the metadata and at sites, which remember their head. It h
 
 The price is that `replay` and `pool export` need a finished recovery. Six tests had relied on reading a recovering pool.
 
+## 3,600 later schedules
+
+With that reader, and with blobs that reach only a majority before a rollback, 3,000 schedules had no fork and two other violations. One was the [lost outcome](recovery-limits.md#fixed).
+In the other, the stand-in for a backup had one region's signature, which no real backup has. Both seeds pass with their fixes, and 600 further schedules had no violation. With R lowered to n − W, the fourth seed forks.
+
 ## What it does not cover
 
 - etcd is one store, so no two runs of the nodes are live at once. Only the model has that. Founding and the guard against a minority of old disks are outside it too.
