@@ -189,6 +189,20 @@ def test_only_certified_keys_and_the_root_read_a_new_data_key():
             key.decrypt(content, associated_data)
 
 
+def test_shared_key_is_no_second_region():
+    """Each host of an upgraded pool has had the shared key, so it must add nothing to that host's own region."""
+    pool_id, root = SHARED.public_keys.signing_key, sign_message(FIRST_ROOT.message, ROOT, SHARED)
+    change = KeySetChange(FIRST_CHANGE.node_keys, FIRST_CHANGE.regions, is_recovering=True)
+    trust_root = TrustRoot.from_confirmed_chain(pool_id, build_first_chain(pool_id, root, ROOT, change))
+    for verify in (
+        partial(trust_root.verify_stored_message, region_count=2),
+        partial(trust_root.verify_witness_message, is_recovering=True),
+    ):
+        with pytest.raises(RefusalError, match="valid keys of 1 region, expected 2"):
+            verify(sign_message(LOG_HEAD, NODES[0], SHARED))
+        assert verify(sign_message(LOG_HEAD, NODES[0], SHARED, NODES[2])) == LOG_HEAD
+
+
 def test_member_cannot_add_fields_to_its_signature():
     with pytest.raises(RefusalError, match="only the pool's signatures have"):
         verify_message(sign_message(GENESIS, THIEF), THIEF.public_keys.signing_key)

@@ -268,7 +268,9 @@ class TrustRoot:
         self, signed: Signed[MessageT], admits_earlier_key: Callable[[str], bool], region_count: int
     ) -> MessageT:
         regions = {key: self._find_region(key, admits_earlier_key(key)) for key in list_signers(signed, self.pool_id)}
-        if (count := len(set(regions.values()) - {None})) >= region_count:
+        valid_regions = set(regions.values()) - {None}
+        # Every host has had the shared key, so it counts only as the sole region.
+        if (count := len(valid_regions - {""} or valid_regions)) >= region_count:
             return signed.message
         causes = [self._describe_invalid_key(key) for key in sorted(regions) if regions[key] is None]
         if count:
