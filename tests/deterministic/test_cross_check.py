@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.timing import FAILOVER_S, SLOW_NODE_EXPIRY_S
 from coframe.node.rounds.cross_check import CrossCheck, compute_verdict_digest
 from coframe.node.state.ledger import Ledger
@@ -201,3 +202,15 @@ def test_only_the_last_deltas_are_gated_before_their_answers(monkeypatch):
     report, trace, violation = run_regions(0, "abc", training_s=60)
     require_right_round(report, violation)
     assert gated_sites == [[event.fields["site"] for event in trace if event.name == "slot_saved"][-1]] * 2
+
+
+def test_node_whose_inputs_have_changed_restarts_once_its_verdict_is_contradicted(monkeypatch):
+    """Without a third region, the round would wait for ever for an evaluation on the intact inputs."""
+
+    def verify_inputs(context: SimulatedContext) -> None:
+        if context._get_host().flips_payload_bit:
+            raise ChangedInputError("the base weights have changed in memory")
+
+    monkeypatch.setattr(SimulatedContext, "verify_verdict_inputs", verify_inputs)
+    _, _, violation = run_regions(0, "aab", create_faults("flip_payload_bit", [2]))
+    assert "node2/core exited" in str(violation) and "changed in memory" in str(violation)

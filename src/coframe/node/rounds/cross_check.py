@@ -110,6 +110,9 @@ class CrossCheck:
             return participant not in self._own_digests
         return participant in self._table.pending
 
+    def is_disputed(self, participant: str) -> bool:
+        return (result := self._results.get(participant)) is not None and self._is_contradicted(result)
+
     def count_disputes(self) -> int:
         """Return the number of deltas for which another node has a different verdict, and no third has decided."""
         overdue_before = time.monotonic() - self.hedging_delay_s

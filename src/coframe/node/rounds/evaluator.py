@@ -235,6 +235,8 @@ class Evaluator:
         payload, answers = await self._read_blobs(self._table.slots[participant])
         read_s = time.monotonic() - started_at
         async with self._threads:
+            if self._cross_check.is_disputed(participant):  # On changed inputs, the repetition would differ again.
+                await asyncio.to_thread(self._accumulator.context.verify_verdict_inputs)
             if not self._is_needed(participant):
                 return
             slot, started_at = self._table.slots[participant], time.monotonic()
