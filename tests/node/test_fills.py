@@ -43,7 +43,7 @@ class Region:
         self.node_indices, self.payload_reads = node_indices, asyncio.Queue()
         self.sites = sorted(context.record.get_history().shares.sites)
         self.contents = federation._blobs | {context.record.base_weights: context.base_weights.tobytes()}
-        self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None)
+        self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None, lambda _: None)
         checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=2)
         roster = Roster(dict.fromkeys(self.sites, "0" * 64))
         self.nodes = [FillSum(context, self, roster, index, checkers) for index in node_indices]

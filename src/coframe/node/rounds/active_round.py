@@ -38,6 +38,7 @@ from coframe.node.settings import count_node_cores
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.commitments import verify_commitment
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
@@ -228,7 +229,8 @@ class RoundFollower:
             if slot.is_pending:
                 clock.record_stored_submission()
 
-        table = SlotTable(self._ledger, round_number, len(roster.public_keys), self._notify)
+        verify = partial(verify_commitment, record, roster)
+        table = SlotTable(self._ledger, round_number, len(roster.public_keys), self._notify, verify)
         table.listeners.append(record_slot)
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)

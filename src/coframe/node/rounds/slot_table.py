@@ -13,8 +13,8 @@ from coframe.concurrency.tasks import Notifier
 from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.state.ledger import Ledger, Slot, list_submissions
 from coframe.protocol.attestations import VerdictDigest
-from coframe.protocol.errors import UnavailableError
-from coframe.protocol.rounds import Submission, Verdict
+from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.rounds import Commitment, Submission, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -25,11 +25,19 @@ logger = structlog.get_logger()
 
 
 class SlotTable:
-    def __init__(self, ledger: Ledger, round_number: int, roster_size: int, notify_idle: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        round_number: int,
+        roster_size: int,
+        notify_idle: Callable[[], None],
+        verify_commitment: Callable[[Signed[Commitment]], None],
+    ) -> None:
         """``notify_idle`` is called whenever a change leaves no saved delta without a verdict."""
         self._ledger = ledger
         self._roster_size = roster_size
         self._notify_idle = notify_idle
+        self._verify_commitment = verify_commitment
         self._has_all_slots = False
         self.round_number = round_number
         self.listeners: list[Callable[[Slot], None]] = []  # Called in order for each write that is seen.
@@ -63,6 +71,9 @@ class SlotTable:
             participant = slot.participant
             if participant in self.slots and self.slots[participant].progress >= slot.progress:
                 continue
+            if (defect := self._find_defect(slot)) is not None:
+                logger.error("slot_ignored", round=self.round_number, participant=participant, cause=defect)
+                continue
             self.slots[participant] = slot
             if slot.node_index is not None and slot.verdict is not None:
                 self.decided_count += 1
@@ -79,6 +90,17 @@ class SlotTable:
                 observe_slot(slot)
         if not self.pending:
             self._notify_idle()
+
+    def _find_defect(self, slot: Slot) -> str | None:
+        """One node has written the slot, so no other region may rely on that node's checks."""
+        if slot.verdict is not None and not slot.is_saved:
+            return "the slot has a verdict, but its payload is not saved"
+        if (known := self.slots.get(slot.participant)) is None or known.commitment != slot.commitment:
+            try:
+                self._verify_commitment(slot.commitment)
+            except RefusalError as error:
+                return error.message
+        return None
 
     def mark_verified(self, participant: str) -> None:
         if participant in self.unverified:
