@@ -129,12 +129,13 @@ def run_round(
     return checker.reports.get(1), pool, violation
 
 
-def find_case_failure(case: Case, seed: int) -> str | None:
+def find_case_failure(case: Case, seed: int, regions: str | None = None) -> str | None:
+    """``regions`` has a letter for each node, and replaces those of ``case``."""
     world = World(seed, node_count=3 + 2 * (seed % 2))
     world.payload_upload_s = case.payload_upload_s
     behaviors = (Behavior.HONEST,) * case.site_count
     scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, behaviors, (case.fault,), 0.1)
-    scenario = replace_fields(scenario, regions=("a",) * len(world.nodes) * case.has_one_region)
+    scenario = replace_fields(scenario, regions=tuple(regions or "a" * len(world.nodes) * case.has_one_region))
     report, _, violation = run_round(world, scenario, case.max_duration_s)
     assert any(event.name == "fault_started" for event in world.trace)
     if violation is not None or report is None:
@@ -146,6 +147,12 @@ def find_case_failure(case: Case, seed: int) -> str | None:
 @pytest.mark.parametrize("name", CASES)
 def test_fault_costs_no_honest_site_its_round(name):
     assert [find_case_failure(CASES[name], seed) for seed in SEEDS] == [None] * len(SEEDS)
+
+
+@pytest.mark.parametrize("layouts", [("abc", "abcde"), ("abc", "aabbc")], ids=["default", "shared"])
+@pytest.mark.parametrize("name", [name for name, case in CASES.items() if case.has_one_region])
+def test_stripe_fault_costs_no_honest_site_its_round_in_several_regions(name, layouts):
+    assert [find_case_failure(CASES[name], seed, layouts[seed % 2]) for seed in SEEDS] == [None] * len(SEEDS)
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -26,6 +26,7 @@ from tests.deterministic.world import World
 
 SLOW_STRIPE_S = 80.0
 SUM_TRANSFER_COUNT = 3 * 2  # In one attempt, each of a region's 3 nodes gets a stripe from each of 2 peers.
+ONE_REGION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second node encodes the stripe")
 
 
 def run_honest_round(world: World, regions: str = ""):
@@ -51,7 +52,15 @@ def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed, regions
     assert report.revision is not None
 
 
-@pytest.mark.parametrize(("regions", "faulty_index"), [("abc", 0), ("abc", 1), ("abc", 2), ("aabbc", 0), ("aabbc", 3)])
+@pytest.mark.parametrize(
+    ("regions", "faulty_index"),
+    [
+        *(("abc", index) for index in range(3)),
+        *(("aabbc", index) for index in range(5)),
+        *(("abcde", index) for index in (0, 4)),
+        pytest.param("aaa", 0, marks=ONE_REGION_MARK),
+    ],
+)
 def test_error_that_one_node_repeats_in_every_encoding_is_not_published(regions, faulty_index):
     combine_stripe = SimulatedContext.combine_stripe
 
@@ -140,6 +149,22 @@ def test_core_worker_exits_if_its_base_weights_change_in_memory():
     assert report is None
     assert "node1/core exited" in str(violation)
     assert "an input of the update has changed in memory" in str(violation)
+
+
+@pytest.mark.parametrize("regions", ["abc", "aabbc"])
+def test_base_weights_that_change_in_one_region_are_outvoted(monkeypatch, regions):
+    combine_stripe, damaged_contexts = SimulatedContext.combine_stripe, []
+
+    def combine_with_damaged_weights(context, *arguments):
+        if PROCESS.get().host == 1:
+            context.base_weights = context.base_weights | 1
+            damaged_contexts.append(context)
+        return combine_stripe(context, *arguments)
+
+    monkeypatch.setattr(SimulatedContext, "combine_stripe", combine_with_damaged_weights)
+    report, _, violation = run_honest_round(World(0, len(regions)), regions)
+    assert violation is None
+    assert damaged_contexts and report.revision is not None
 
 
 def run_round_with_slow_stripes(world: World, read_chunks):

@@ -77,7 +77,7 @@ async def test_partition_holds_back_only_the_traffic_between_its_sides(pool, sid
     if not data:
         writer.write_eof()
     reply = asyncio.create_task(reader.readline())
-    await asyncio.wait([reply], timeout=1.5 if is_blocked else 60)
+    await asyncio.wait([reply], timeout=2 if is_blocked else 60)
     assert reply.done() != is_blocked
     pool.apply_conditions()
     assert await reply == data
