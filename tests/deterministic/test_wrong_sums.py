@@ -6,10 +6,8 @@ import math
 import pytest
 
 from coframe.node.control import ControlClient
-from coframe.node.rounds.agreement import Tally
-from coframe.node.rounds.ending import SignedEnding
 from coframe.node.rounds.reducer import Plan
-from coframe.node.rounds.result_builder import RESULT_PATH, ResultReply
+from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder, ResultReply
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import UnavailableError
@@ -17,7 +15,6 @@ from tests.deterministic.control import SimulatedControlClient
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import PROCESS
-from tests.deterministic.mutations import Edit, compile_edits
 from tests.deterministic.nodes import CORE_WORKER, SimulatedPool
 from tests.deterministic.scenario import Behavior, Fault, Scenario, draw_scenario
 from tests.deterministic.schedule import run_rounds, run_scenario, start_pool
@@ -40,6 +37,7 @@ def create_scenario(regions: str, faults: tuple[Fault, ...] = ()) -> Scenario:
 
 def create_world(seed: int, regions: str, wrong_nodes: list[int]) -> World:
     world = World(seed, len(regions))
+    world.wrong_nodes.update(wrong_nodes)
     for index in wrong_nodes:
         world.nodes[index].wrong_sum = True
     return world
@@ -78,15 +76,19 @@ def test_wrong_sum_is_published_only_if_two_regions_share_the_error(regions, wro
 
 
 def test_wrong_sum_is_published_without_the_cross_check():
-    edits = [
-        Edit(Tally, "_is_confirmed", {">= self._region_threshold": ">= 1"}),
-        Edit(
-            SignedEnding, "verify", {"self.result, region_count": "self.result", "revision, region_count": "revision"}
-        ),
-    ]
-    with replace_attributes(compile_edits(edits)):
-        violations = [run_wrong_rounds(create_world(0, "abc", [index]), create_scenario("abc"))[0] for index in (0, 1)]
-    assert "promise 3" in [violation and violation.kind for violation in violations]
+    """Every node signs the result of node 0 in place of computing its own."""
+    compute_ending = ResultBuilder._compute_ending
+
+    async def adopt_ending(builder: ResultBuilder, plan: Plan):
+        if PROCESS.get().host == 0:
+            return await compute_ending(builder, plan)
+        first_plan = Plan(plan.round_number, (0,), plan.key_version)
+        reply = await builder._reducer._control.call(0, RESULT_PATH, ResultReply, first_plan)
+        return reply.ending.remove_signatures(), False
+
+    with replace_attributes([(ResultBuilder, "_compute_ending", adopt_ending)]):
+        violation, _ = run_wrong_rounds(create_world(0, "abc", [0]), create_scenario("abc"))
+    assert violation.kind == "promise 3"
 
 
 def test_round_waits_while_the_only_two_regions_differ_and_names_nobody():
