@@ -64,3 +64,15 @@ combinations over all calls, so a rollout's five steps cost one pass over the we
 | `small`, only layers of at least 256 by 256, so none | 11.3 | 23.6 | 24.6 |
 
 The cost report's prototype gained more, because its second run shared the audit's decoding and read a tiled base. Here the three passes over the weights remain, and have no products to hide behind.
+
+## In a whole round
+
+The saving does not show in a round yet. Three nodes and 50 `full` sites shared 16 virtual CPUs of an idle machine, and 1e292ed0 alternated with 0.4.0:
+
+| Release | `round_s` | Core workers, CPU s | API workers | etcd |
+|---|---|---|---|---|
+| 0.4.0 | 3.71, 3.66, 3.87 | 20.7, 19.4, 21.1 | 5.3, 5.3, 5.8 | 2.1, 2.0, 2.2 |
+| 1e292ed0 | 4.90, 5.36, 5.33 | 23.6, 25.6, 25.5 | 6.8, 7.0, 7.1 | 2.3, 2.4, 2.4 |
+
+The second region repeats the audit, which 0.4.0 ran once, and fetches a shard of each blob. Both regions add a fill for each site of a young pool, at about 19 ms each. Only two of the three nodes evaluate, with 6 threads each.
+A profile of the core workers over a whole round of 16 sites had no single hot spot outside the kernels: 46% native code, 25% the interpreter, and 15% the kernel, of which a third was the first touch of new pages.
