@@ -12,6 +12,9 @@ from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions
+from coframe.node.runtime import open_metadata
+from coframe.node.state.damaged_records import record_damage
+from coframe.node.state.ledger import MEMBER_PREFIX
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Standing
@@ -256,3 +259,12 @@ def test_viewer_reads_the_status_and_the_metrics_and_no_sites_name(pool: LivePoo
             pool.run_command(command, member_directory=viewer)
     assert not any(is_readable(pool, viewer, blob) for blob in report.list_blobs())
     assert [reader.name for reader in pool.call_api(lambda client: client.list_readers())] == ["admin"]
+
+    async def record_damaged_member() -> None:
+        async with open_metadata(pool.cluster.get_node_directory(0)) as store:
+            await record_damage(store, [MEMBER_PREFIX + SITES[0]])
+
+    pool.run_coroutine(record_damaged_member())
+    assert MEMBER_PREFIX + SITES[0] in pool.run_command("status", "--json")
+    status = pool.run_command("status", "--json", member_directory=viewer)
+    assert "are damaged" in status and "site-" not in status

@@ -217,7 +217,7 @@ async def read_status(
         progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
         notices.append(f"The pool is stalled: {failure}.")
-    if (damage := await describe_damage(context.runtime.metadata)) is not None:
+    if (damage := await describe_damage(context.runtime.metadata, hides_sites)) is not None:
         notices.append(f"No new round opens: {damage}.")
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
