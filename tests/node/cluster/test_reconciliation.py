@@ -88,6 +88,9 @@ async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool,
         for _ in ("while the pool waits for the site", "after it has resumed"):
             with nullcontext() if is_reinstated else expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
                 await pool.sites["a"].pool.get_round()
+            if not is_reinstated:
+                with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+                    await pool.sites["a"].pool.list_revisions()
             await recover_pool(pool, "a")
         assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
         assert (await pool.administrator.get_head()).message == head.message
