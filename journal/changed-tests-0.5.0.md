@@ -73,8 +73,48 @@ This reading is a model's too, and it wrote none of these changes.
 | `test_checkpoints.py`, deleted | The sizes are tested in `test_log_entries.py`, and nothing is merged any more. A wrong key, a changed ciphertext and the upload limit had no test for log entries. | Two tests in `test_log_entries.py`, which pass |
 | `test_changing_trace.py`: four tests deleted | Three are of seed files, which no longer exist. The fourth repaired a changed manifest in a round without checksums, which only 0.3.0 left. Restored, it fails: the site refuses the next challenge. | Not restored, since no round of 0.3.0 can continue |
 
+## A third reading: the tests that changed with the two regions
+
+This reading is a model's, one that wrote none of these changes. It covers every test file that was modified or deleted after `7b156c1f`, and ran only what it changed.
+[The review of the code](two-region-review.md) has the bugs that no changed test showed.
+
+The commonest loss was a layout. A fault test moved to the regions in which the new code passes it, and its former layout was left without a test.
+
+| Test | What was lost | Outcome |
+|---|---|---|
+| `test_node_loss.py` | The layout with a region for each of 7 nodes, which is the default | **Restored, and it fails:** the round ends after 5.61 s (limit 5.3) for killed nodes, and 7.08 s (limit 6.0) for frozen ones. No promise breaks. A strict expected failure. |
+| `test_stripe_faults.py`: an error that one node repeats | Three nodes that exchange stripes; five regions; three of five faulty nodes | **Restored, and one region fails:** it publishes a wrong revision, which the neighbor's digest used to prevent. A strict expected failure; the known issue had no test. The other layouts pass. |
+| `test_context.py`: inputs that change in memory | The check moved into `VerdictConfirmer`, which only a pool of one region uses | As strict for one region. **With several, no node noticed,** and two regions without a third waited for ever. Fixed; `test_cross_check.py::test_node_whose_inputs_have_changed...` |
+| `test_stripe_faults.py`: base weights that change | Every pool of several regions | `test_base_weights_that_change_in_one_region_are_outvoted` passes |
+| `test_node_faults.py`: three stripe faults | The default layout; stripes within a region of two nodes | Both pass within the same limits. With two regions, of which one has only the failing node, the round waits, as it must. |
+| `test_relay.py`: a partition | The wait for blocked traffic fell from 2 s to 1.5 s | 2 s again |
+| `test_reconciliation.py`: a revoked site | It requested the round instead of the revisions | It requests both |
+
+These are as strict as before, or stricter:
+
+| Tests | Change |
+|---|---|
+| `test_node_faults.py`: a slow report; `test_stripe_faults.py`: bit flips, slow and hung stripes, full and hung volumes | The same faults and limits. They count transfers instead of directors, and several run in more layouts. One expected failure now passes. |
+| `mutations.py`, `sitecustomize.py`, `test_checker_detects_defects.py`, `test_wrong_sums.py` | The same defects and seeds, in the new code. `no_adoption` must disable three mechanisms. |
+| The simulator's `blobs`, `checker`, `control`, `evaluation`, `faults`, `injection`, `nodes`, `scenario`, `schedule`, `sites` and `world`; `test_schedules.py` | The checker gains three rules. The 1,000 seeds keep their scenarios, but their schedules differ: one trigger is renamed, and some sites pipeline. |
+| `deterministic/recovery/` | Stricter: less repair before a rollback, a stateless reader, and no wait for finality in the sites |
+| `test_pipelined_pins.py` | It searches 30 seeds for the race, and fails if none has it. The sites' own check reports a wrong refusal. |
+| `test_accumulator.py`; the two deleted tests of `assign_participants` | The same cases through `adjust_sum`. Shares are a pure function now; `test_checking_regions.py` and `test_node_loss.py` cover them. |
+| `test_peer_health.py` (deleted), both `test_slow_nodes.py`, `test_probe_timing.py`, `test_peer_port.py`, `test_hung_volume.py`, `test_leadership.py`, `test_round_clock.py`, `test_slow_founder.py`, `test_congestion.py` | The marker files and their races are gone. Delays and expectations are unchanged; `test_slow_node_loses_its_sites...` has the real transport. |
+| `test_trust_chain.py`, `test_pool_key.py`, `test_key_rotation.py`, `test_replicated_upgrade.py` | Stricter: one region's signature is refused |
+| `test_resizing_outages.py`, `fault_scenarios.py`, `system/test_node_faults.py` | They update the key set as the command does, and run the same actions as before |
+| `test_backup.py`, `test_restore.py`, `test_old_disks.py`, `test_data_sweep.py`, `test_validation_logs.py`, `test_pending_revert.py` | Two assertions required the stale chain, which was the bug. The others assert more. The replay of `test_validation_logs.py` allows a lost fourth round, and requires the three deltas. |
+| `test_log_entries.py` | Its replay omits the events, which two new tests cover |
+| `test_mixed_releases.py` and part of `test_node_addresses.py` (deleted) | Their faults need a node or a site from before 0.4.0, which cannot run. `test_cluster_version.py` covers later releases, but not during a change of the nodes. |
+| `test_access.py`, `test_administration.py`, `test_roster.py`, `test_manifest.py`, `test_reputation.py` | The viewer, organizations and readers. The column `operator` now names an organization, and another pair of columns tests the ambiguity. |
+| `test_privacy.py`, `test_learning.py` | Two expected failures pass at their thresholds. The first needs centered sites, and keeps the uncentered case as its control. |
+| `test_changing_trace.py` | It damages every mixture root, since the audit need not open the last one |
+| `test_relay.py`: a socket that the scan misses; an end of stream before any data | The scan is gone, and `test_abandoned_connections_end...` has the early close |
+| `test_payload.py`, `test_false_claims.py`, `test_network_memory.py`, `test_exports.py`, `test_disk_usage.py`, `test_failing_rejoin.py`, `test_raised_retention.py`, `test_round_timer.py`, `test_transfer_monitor.py`, `test_update_download.py`, `test_round_capacity.py`, `test_upload_scheduler.py`, `test_workload.py`, `test_fills.py`, the mock node and pool | Only names, arguments and mocks. The other modified files only gain tests. |
+
 ## Still weaker
 
+- No test covers the rounds that nodes of 0.2.0 had expired before every node has published its retention (`test_archive_faults.py`, `test_ledger_catalog.py`, `test_maintenance_plan.py`). They can count as lost, which is a known issue.
 - `test_site_errors.py` compares the daemon's report with `site evaluate` within 3%, not exactly, since only the daemon still samples.
 - `test_true_steps_are_read_between_bursts[True]` allows an action error of 1 frame instead of 0.5. It was an expected failure, and the file does not show the least wait.
 - `test_pending_revert.py`: a cancelled revert restores the gates' history without the steady shares.

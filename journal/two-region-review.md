@@ -1,0 +1,36 @@
+# A review of the two-region code against the promises
+
+The verdicts, the result and the signatures were written side by side, and each part relies on what another one checks. **This review is a model's,** one that wrote none of the code.
+It read the code and asked of each value that reaches a signature: which node produced it, and which other region has checked it? Each bug below has a test that failed before its fix.
+
+## Confirmed and fixed
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| Only the node that pinned a commitment checked its signature and its round | With that check disabled, two regions combined and signed a delta that no site of the roster had signed. Replay refuses such a round. | `SlotTable` calls `verify_commitment` once for each commitment, and ignores the slot if it fails | `test_unchecked_slots.py` |
+| A verdict in a slot without `node_index` never entered `unverified`, but `list_submissions` listed it | One write to etcd got a delta combined with no audit and no attestation | `SlotTable` ignores such a slot | The same |
+| The retired shared key had the region `""`, which counted as a region | In an upgraded pool, each host has had that key. With it, one region's key passed the threshold for a stored head, a backup's log and a recovery's log. | It counts only as the sole region | `test_trust_chain.py::test_shared_key_is_no_second_region` |
+| With several regions, no evaluation checked its inputs in memory | Without a third region, a node repeated its contradicted verdict for ever. No wrong result. | It checks them before each such repetition, and restarts if they have changed | `test_cross_check.py::test_node_whose_inputs_have_changed...` |
+| The notice of damaged metadata listed keys such as `members/site-north` | A viewer of a single-node pool read a site's name | A viewer's notice omits the keys | `test_accountability.py::test_viewer_reads...` |
+
+For an invalid slot there were three options. Waiting, as for a verdict without an attestation, lets one wrong node stop the round. A refusal would put a commitment in the report that replay rejects.
+Ignoring it publishes the round without that delta. The cost is one Ed25519 verification for each delta on each node, when the slot first arrives; it was not timed.
+
+## Read, with no bug found
+
+These are arguments from the code. No new test ran.
+
+- **Placement by region.** It only orders the candidates and lowers `k`. A receipt still needs `k + f` durable pieces of one code, so it survives every minority, whichever nodes were slow or down.
+  A piece that is completed from a mirror is hashed whole. Nodes that disagree on `is_at_rest` only add pieces, since a node deletes one only when every node has the new code.
+- **The pipelined pin.** Its reply has no receipt and no challenge. `mark_saved` follows the durable write, and compares the whole pinned slot.
+- **Slots from the local member.** One is used only at exactly the expected progress, and a conditional write or a linearizable read follows before a further challenge. A challenge is a function of the recorded answers, so a stale slot cannot draw a second one.
+- **The standby's imported sum.** Its source is never the region that knows the checksum's key. The accumulator compares each imported delta with its verified verdict, and subtracts the others at the seal.
+- **Events and readers.** Only administrators and auditors read events. The reader history names no site. A reader cannot reach a delta under another round's number, since pieces and working copies are stored by round.
+
+## Suspected, and not confirmed
+
+- The signatures now use some of the padding that hides a round's offenders. In the simulator, the entry that ends a round compresses to 1,404 bytes with one node, 2,004 with 2 + 2 + 1 and 2,216 with 3 + 3 + 1, of at least 4,096.
+  I expected an overflow, and found none. The test of that size has no signatures.
+- A name, an organization, an actor and an approver of 128 random characters each might exceed a member entry's 2,048 bytes.
+- `DamagedRecordError` names its key. If a prefix read of the members fails on every replica, a site's request might get that message.
+- A site that changes its key between two pipelined copies of one commitment might get `late` from a node whose replica lags, since the slots then differ in the signature.
