@@ -93,12 +93,29 @@ A pool of 256 sites or more has no fills. 400 sites were not run; the imported s
 - A leader could have put another region's node into a plan, and so obtained two regions' signatures on one region's stripe. Nodes refuse such a plan.
 - A full disk first voided a node's result, so the third region rebuilt the sum for nothing. The reply now says separately whether the blobs are stored.
 
+## A pool of one region
+
+The first version dropped 0.4.0's second encoding of each stripe, and a node only repeated its own on other cores. With `wrong_sum` on one of three nodes of one region, the wrong revision was published.
+The fills had the same gap: every node of 0.4.0 added all of them, and now one node added each.
+
+| Option | Result |
+|---|---|
+| Split the region into two teams that act as regions | Not built. Each delta would be added twice, and the verdicts' rules would change too. |
+| Each node applies its own encoding of the preceding stripe, and the results are compared | Not built. Three of five nodes then agree on the wrong stripe, so all must answer, and one hung disk stops the round. |
+| After a difference, each node computes the result alone | Not built. Every node reads every payload, to learn what the digests usually show. |
+| **The next node encodes each stripe, in place of the repetition** | Chosen. A node still encodes two stripes, where 0.4.0 encoded three. It fetches two stripes of each sum, as 0.4.0 did. |
+| **The next node computes each fill's checksum, in place of the repetition** | Chosen. Only the total of the checksums is compared, so no message changes. Two nodes read each fill's blob. |
+
+A node that always errs differs from both neighbours, which names it. An error in one stripe or in the fills names nobody, and the director's smaller subsets find a plan without it. Pools of several regions do no more work. No time was measured.
+
+**What failed:** with one node down and one wrong, the round still waited after the third had returned, because a round keeps its checking nodes. A deterministic test found this. The director now adds such nodes.
+
 ## Not done
 
 - **The weights are still written before the commit.** The write took about as long as the validation beside it (0.08 to 0.16 s against 0.09 to 0.17). Without it, every reader of weights would need to rebuild them from the update.
 - Sites start their download at the commit's log entry, and not during the check. The other nodes start theirs at the first region's result.
 - A standby of several nodes reads the payloads, and every standby reads the fills' payloads only once it takes over.
-- In a pool of one region, the neighbour's repetition of each stripe is gone. An error that a node repeats on all its cores passes there.
+- In a pool of one region, an error that both evaluations of a delta repeat still passes, as in 0.4.0.
 
 ## Size
 

@@ -25,8 +25,8 @@ from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, SEEDS,
 from tests.deterministic.world import World
 
 SLOW_STRIPE_S = 80.0
-SUM_TRANSFER_COUNT = 3 * 2  # In one attempt, each of a region's 3 nodes gets a stripe from each of 2 peers.
-ONE_REGION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second node encodes the stripe")
+SUM_TRANSFER_COUNT = 3 * 2 * 2  # In one attempt, each of the only region's 3 nodes gets 2 stripes from each of 2 peers.
+ONE_EVALUATOR_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
 
 
 def run_honest_round(world: World, regions: str = ""):
@@ -58,7 +58,8 @@ def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed, regions
         *(("abc", index) for index in range(3)),
         *(("aabbc", index) for index in range(5)),
         *(("abcde", index) for index in (0, 4)),
-        pytest.param("aaa", 0, marks=ONE_REGION_MARK),
+        *(("aaa", index) for index in range(3)),
+        ("aaaaa", 3),
     ],
 )
 def test_error_that_one_node_repeats_in_every_encoding_is_not_published(regions, faulty_index):
@@ -90,15 +91,17 @@ def test_bit_flip_during_an_evaluation_is_not_published(intact_count):
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 
 
-def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published():
-    run_gates = SimulatedContext._run_gates
+@pytest.mark.parametrize("regions", ["abc", pytest.param("aaa", marks=ONE_EVALUATOR_MARK)])
+def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published(regions):
+    run_gates, evaluators = SimulatedContext._run_gates, []
 
     def run_gates_with_bit_flip(context, commitment, payload, partial_sum):
-        payload = bytes(payload[:-1]) + bytes([payload[-1] ^ (PROCESS.get().host == 0)])
+        evaluators.append(PROCESS.get().host)  # The first one is faulty.
+        payload = bytes(payload[:-1]) + bytes([payload[-1] ^ (evaluators[-1] == evaluators[0])])
         return run_gates(context, commitment, payload, partial_sum)
 
     with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
-        report, _, violation = run_honest_round(World(0, node_count=3))
+        report, _, violation = run_honest_round(World(0, node_count=3), regions)
     assert violation is None
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from coframe.node.control import ControlClient
+from coframe.node.rounds import checking_regions
 from coframe.node.rounds.reducer import Plan
 from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder, ResultReply
 from coframe.protocol.blobs import BlobKind
@@ -28,6 +29,8 @@ TARGETS = [
     *(("aabbc", indices) for indices in ([0], [1], [2], [3], [4], [0, 1], [2, 3])),
     *(("abcde", [index]) for index in (0, 1, 4)),
     ("aab", [0]),
+    *(("aaa", [index]) for index in range(3)),
+    ("aaaaa", [1]),
 ]
 
 
@@ -97,6 +100,38 @@ def test_round_waits_while_the_only_two_regions_differ_and_names_nobody():
     assert run_wrong_rounds(world, create_scenario("abc", (outage,))) == (None, ROUND_COUNT)
     first_times = {event.name: event.time_s for event in reversed(world.trace)}
     assert first_times["fault_ended"] < min(first_times["state_ended"], first_times["wrong_result"])
+    assert list_named_nodes(world) == [0]
+
+
+@pytest.mark.parametrize(
+    ("regions", "wrong_nodes", "lost_nodes"), [("aaa", [], [0]), ("aaaaa", [], [0, 3]), ("aaaaa", [1], [2])]
+)
+def test_pool_of_one_region_publishes_without_a_minority_of_its_nodes(regions, wrong_nodes, lost_nodes):
+    world = create_world(0, regions, wrong_nodes)
+    outages = tuple(
+        Fault("kill_node", "state_closed", 0, 0.0, 10 * ROUND_TIMEOUT_S, index, False) for index in lost_nodes
+    )
+    assert run_wrong_rounds(world, create_scenario(regions, outages)) == (None, ROUND_COUNT)
+    assert not any(event.name == "fault_ended" for event in world.trace)
+    assert list_named_nodes(world) == wrong_nodes
+
+
+def test_two_nodes_of_the_only_region_that_differ_name_nobody_until_a_third_returns():
+    world, outage = create_world(0, "aaa", [0]), Fault("kill_node", "state_closed", 0, 0.0, 60, 2, False)
+    assert run_wrong_rounds(world, create_scenario("aaa", (outage,))) == (None, ROUND_COUNT)
+    first_times = {event.name: event.time_s for event in reversed(world.trace)}
+    assert first_times["fault_ended"] < min(first_times["state_ended"], first_times["wrong_result"])
+    assert list_named_nodes(world) == [0]
+
+
+def test_second_node_checks_the_only_selected_node_of_a_pool_of_one_region(monkeypatch):
+    """The round keeps its selection, so one node remains if the others were lost in turn and have returned."""
+    rank_regions = checking_regions.rank_regions
+    monkeypatch.setattr(
+        checking_regions, "rank_regions", lambda candidates, *current: rank_regions(candidates, [0] if current else [])
+    )
+    world = create_world(0, "aaa", [0])
+    assert run_wrong_rounds(world, create_scenario("aaa")) == (None, ROUND_COUNT)
     assert list_named_nodes(world) == [0]
 
 

@@ -1,6 +1,7 @@
 """The fills that a region's nodes add before and at the close are those that replay computes."""
 
 import asyncio
+import copy
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ import pytest
 
 from coframe.aggregation import _native
 from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, Stripe
+from coframe.aggregation.shares import FillTerm
 from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Slot, list_submissions
@@ -38,13 +40,13 @@ def build_decided_slot(site: str, weight: int) -> Slot:
 class Region:
     """The fills of one region's nodes in the federation's next round."""
 
-    def __init__(self, federation: Federation, node_indices: tuple[int, ...]) -> None:
+    def __init__(self, federation: Federation, node_indices: tuple[int, ...], region_count: int = 2) -> None:
         self.context = context = federation.open_round()
         self.node_indices, self.payload_reads = node_indices, asyncio.Queue()
         self.sites = sorted(context.record.get_history().shares.sites)
         self.contents = federation._blobs | {context.record.base_weights: context.base_weights.tobytes()}
         self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None, lambda _: None)
-        checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=2)
+        checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=region_count)
         roster = Roster(dict.fromkeys(self.sites, "0" * 64))
         self.nodes = [FillSum(context, self, roster, index, checkers) for index in node_indices]
 
@@ -68,16 +70,22 @@ class Region:
 
     async def check_sealed_fills(self) -> None:
         context, stripe = self.context, Stripe(0, len(self.context.base_weights))
+        sums, checksum = await self.sum_sealed_fills()
+        expected = context.create_partial_sum()
+        for term in context.list_fill_terms(list_submissions(self.table.slots.values())):
+            context.add_fill_term(term, self.contents[term.blob], expected)
+        assert sums.any() and np.array_equal(sums, expected.get_sums(stripe))
+        assert checksum == _native.compute_checksum(sums, 0, context._checksum_key)
+
+    async def sum_sealed_fills(self) -> tuple[np.ndarray, int]:
+        """Return the totals of the nodes' sums and of their checksums."""
+        context, stripe = self.context, Stripe(0, len(self.context.base_weights))
         accepted, total, checksum = list_submissions(self.table.slots.values()), context.create_partial_sum(), 0
         for node in self.nodes:
             async with node.hold_fills(accepted, (), self.node_indices) as fills:
                 total.add_exports([item.export_stripe(stripe) for item in fills.sums])
                 checksum += fills.checksum
-        expected, sums = context.create_partial_sum(), total.get_sums(stripe)
-        for term in context.list_fill_terms(accepted):
-            context.add_fill_term(term, self.contents[term.blob], expected)
-        assert sums.any() and np.array_equal(sums, expected.get_sums(stripe))
-        assert checksum % CHECKSUM_MODULUS == _native.compute_checksum(sums, 0, context._checksum_key)
+        return total.get_sums(stripe), checksum % CHECKSUM_MODULUS
 
 
 @pytest.mark.parametrize("node_indices", [(0,), (0, 1)])
@@ -89,6 +97,30 @@ async def test_fills_that_were_added_early_or_guessed_wrongly_give_the_replayed_
         assert len({await region.payload_reads.get() for _ in range(3)}) == 3  # One damped site and two absent ones.
         region.decide_slots({sites[4]: FULL_WEIGHT})
     assert region.payload_reads.qsize() <= 1
+
+
+@pytest.mark.parametrize("node_indices", [(0,), (0, 1), (0, 2, 4)])
+async def test_fills_of_a_pool_of_one_region_give_the_replayed_sum_after_a_wrong_guess(federation, node_indices):
+    region = Region(federation, node_indices, region_count=1)
+    region.decide_slots(dict.fromkeys(region.sites[:3], FULL_WEIGHT))
+    await region.check_sealed_fills()
+    region.decide_slots({region.sites[3]: FULL_WEIGHT})
+    await region.check_sealed_fills()
+
+
+@pytest.mark.parametrize("faulty_index", range(2))
+async def test_error_that_one_node_repeats_in_every_fill_changes_the_checksum(federation, faulty_index):
+    region = Region(federation, (0, 1), region_count=1)
+    context = region.context
+
+    def add_wrong_term(term, content, fills):
+        return context.add_fill_term(FillTerm(term.blob, term.factor // 2), content, fills)
+
+    region.nodes[faulty_index]._context = faulty_context = copy.copy(context)
+    faulty_context.add_fill_term = add_wrong_term
+    region.decide_slots(dict.fromkeys(region.sites[:3], FULL_WEIGHT))
+    sums, checksum = await region.sum_sealed_fills()
+    assert checksum != _native.compute_checksum(sums, 0, context._checksum_key)
 
 
 async def test_fills_whose_factors_change_with_each_verdict_are_not_added_repeatedly(federation):

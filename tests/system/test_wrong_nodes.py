@@ -33,6 +33,7 @@ def build_wrong_workload(action: Action, target: int | str, site_count: int = SI
         (Action.WRONG_SUM, 0, ("a", "b", "c"), [0]),  # The publisher.
         (Action.WRONG_SUM, 2, ("a", "b", "c"), [2]),  # It only applies the update.
         (Action.WRONG_SUM, 1, FIVE_NODE_REGIONS, [1]),  # Its stripe also makes the result of node 0 wrong.
+        (Action.WRONG_SUM, 1, ("a", "a", "a"), [1]),  # Both of its stripes differ from another node's encoding.
         (Action.WRONG_SUM, "region:b", FIVE_NODE_REGIONS, [2, 3]),
     ],
 )

@@ -87,6 +87,7 @@ class CheckerSelection:
         self._started_round_number = 0
         self._held: tuple[int, tuple[int, ...]] = 0, ()  # A round number, and its checking nodes.
         self.ranked_regions: RegionNodes = {}  # Of all available nodes. The first ``region_count`` regions check.
+        self.fittest_regions: RegionNodes = {}  # Likewise, but with the nodes that returned during the round.
         self.regions: RegionNodes = {}
         self.nodes: tuple[int, ...] = ()
         self.changes = Notifier()
@@ -170,6 +171,7 @@ class CheckerSelection:
             if heartbeat.has_certified_key or self.region_count == 1
         }
         ranked = rank_regions(candidates, mode([*filter(None, selections)] or [()]))
+        self.fittest_regions = rank_regions(candidates)
         regions = dict(list(ranked.items())[: self.region_count])
         nodes = tuple(sorted(index for indices in regions.values() for index in indices))
         if is_held:

@@ -135,7 +135,7 @@ class ResultDirector:
         attempt_numbers = count()
         while True:
             attempt_number = next(attempt_numbers)
-            while not (nodes := self._checkers.ranked_regions.get(region)):
+            while not (nodes := self._list_region_nodes(region, attempt_number)):
                 await self._checkers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
             failure_count, previous_nodes = failure_count + 1 if nodes == previous_nodes else 0, nodes
             node_indices = select_attempt_nodes(nodes, min_node_count, failure_count)
@@ -152,6 +152,13 @@ class ResultDirector:
                     self._failing_regions.add(region)
                 self.failures.notify()
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _list_region_nodes(self, region: str, attempt_number: int) -> tuple[int, ...]:
+        """In a pool of one region, only a node that has returned can check a single node, or decide between two."""
+        nodes = self._checkers.ranked_regions.get(region, ())
+        if self._threshold == 1 and (len(nodes) == 1 or attempt_number >= FULL_ATTEMPT_COUNT):
+            return self._checkers.fittest_regions.get(region, ())
+        return nodes
 
     def _is_deadlocked(self) -> bool:
         if (digest := self._tally.agreed_digest) is not None:

@@ -30,12 +30,21 @@ MIN_READ_BYTES_PER_S = 2e6  # For each of the concurrent reads.
 logger = structlog.get_logger()
 
 
+class AssignedTerm(NamedTuple):
+    """In a pool of one region, one node adds a ``FillTerm`` and the next computes its checksum."""
+
+    blob: BlobRef
+    factor: int
+    is_added: bool
+    is_in_checksum: bool
+
+
 class Fills(NamedTuple):
-    """One node's part of the fills."""
+    """One node's part of the fills. The total of a plan's checksums is the checksum of the total of its sums."""
 
     sums: tuple[PartialSum, ...] = ()  # None or one.
     checksum: int = 0
-    terms: frozenset[FillTerm] = frozenset()
+    terms: frozenset[AssignedTerm] = frozenset()
 
 
 class FillSum:
@@ -100,26 +109,34 @@ class FillSum:
 
     def _list_terms(
         self, accepted: Sequence[Submission], omitted_sites: Collection[str], node_indices: Sequence[int]
-    ) -> list[FillTerm]:
-        terms = self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites))
-        return [
-            term for term in terms if node_indices[int(term.blob.digest, 16) % len(node_indices)] == self._node_index
-        ]
+    ) -> list[AssignedTerm]:
+        def is_assigned(term: FillTerm, offset: int) -> bool:
+            return node_indices[(int(term.blob.digest, 16) + offset) % len(node_indices)] == self._node_index
 
-    async def _set_terms(self, terms: Sequence[FillTerm]) -> None:
+        checksum_offset = int(self._checkers.region_count == 1)
+        terms = [
+            AssignedTerm(term.blob, term.factor, is_assigned(term, 0), is_assigned(term, checksum_offset))
+            for term in self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites))
+        ]
+        return [term for term in terms if term.is_added or term.is_in_checksum]
+
+    async def _set_terms(self, terms: Sequence[AssignedTerm]) -> None:
         previous = self._fills
         if len(previous.terms - set(terms)) > len(previous.terms & set(terms)):
             previous = self._fills = Fills()  # Starting from zero reads fewer blobs.
-        removals = [FillTerm(term.blob, -term.factor) for term in sorted(previous.terms - set(terms), key=str)]
+        removals = [term._replace(factor=-term.factor) for term in sorted(previous.terms - set(terms), key=str)]
         if not (changes := removals + [term for term in terms if term not in previous.terms]):
             return
         self._fills = Fills()  # After a failure, the next call starts from zero.
         (fills,) = previous.sums or (await asyncio.to_thread(self._context.create_partial_sum),)
 
-        async def add_term(term: FillTerm) -> int:
-            add = partial(self._context.add_fill_term, term, await self._read_blob(term.blob))
-            checksum = await asyncio.to_thread(add, fills)
-            if self._checkers.region_count == 1 and checksum != await asyncio.to_thread(add, None):
+        async def add_term(term: AssignedTerm) -> int:
+            content = await self._read_blob(term.blob)
+            add = partial(self._context.add_fill_term, FillTerm(term.blob, term.factor), content)
+            checksum = await asyncio.to_thread(add, fills if term.is_added else None)
+            if not term.is_in_checksum:
+                return 0
+            if term.is_added and self._checkers.region_count == 1 and checksum != await asyncio.to_thread(add, None):
                 raise IntegrityError(f"two additions of the blob {term.blob.digest} differ; test this machine's memory")
             return checksum if term.factor > 0 else -checksum
 

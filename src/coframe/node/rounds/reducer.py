@@ -1,7 +1,8 @@
 """The striped reduction of the partial sums of one region's nodes. No sum leaves its region.
 
 The i-th node of a plan collects stripe i of every partial sum and turns it into stripe i of the update. Every node
-then collects the whole update. A plan of one node uses no network.
+then collects the whole update. A plan of one node uses no network. In a pool of one region, which no second region
+checks, each node also encodes the preceding node's stripe, and sends that digest with its own stripe.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from xxhash import xxh3_64_hexdigest
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum, Stripe
 from coframe.concurrency.core_groups import repeat_on_other_cores
-from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
+from coframe.concurrency.tasks import TaskCache, map_concurrently, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import receive_buffer, send_buffer
@@ -32,12 +33,14 @@ from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.wrong_results import WrongResult
 from coframe.storage.crash_points import CrashPoint, InjectedFault, is_fault_injected, reach_crash_point
 
 SUM_STRIPE_PATH = "/sum-stripe"
 UPDATE_STRIPE_PATH = "/update-stripe"
 CHECKSUM_HEADER = "Coframe-Checksum"
 DIGEST_HEADER = "Coframe-Stripe-Digest"
+PRECEDING_DIGEST_HEADER = "Coframe-Preceding-Stripe-Digest"
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 CACHED_PLAN_COUNT = 2
 
@@ -59,6 +62,7 @@ class UpdateStripe(NamedTuple):
     data: Bytes
     sum_checksum: int  # Of the sums that ``data`` encodes, less that of the node's part of the fills.
     digest: str  # The XXH3 of ``data`` when it was encoded.
+    preceding_digest: str = ""  # Of the same node's encoding of the plan's preceding stripe, cyclically, if it has one.
 
 
 def join_update_stripes(node_indices: Sequence[int], stripes: Sequence[UpdateStripe]) -> bytes:
@@ -79,7 +83,7 @@ def estimate_rebuild_time(active: ActiveRound, node_count: int) -> float:
 
 
 def compute_twice(subject: str, function: Callable[[], T]) -> T:
-    """Replace the second region's check in a pool of one region. It misses an error that all cores repeat."""
+    """Check a computation in a pool of one region. It misses an error that all cores repeat."""
     first, second = repeat_on_other_cores(function)
     if first != second:
         raise IntegrityError(f"two computations of {subject} differ; test this machine's memory")
@@ -139,7 +143,24 @@ class Reducer:
     async def compute_update(self, active: ActiveRound, plan: Plan) -> tuple[bytes, list[int]]:
         """Return the update, and the checksum of the sums of each stripe."""
         stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
+        self._compare_encodings(plan, stripes)
         return join_update_stripes(plan.node_indices, stripes), [stripe.sum_checksum for stripe in stripes]
+
+    def _compare_encodings(self, plan: Plan, stripes: Sequence[UpdateStripe]) -> None:
+        """Raise if two nodes encoded a stripe differently. Report a node that alone differs from two others."""
+        pairs = {
+            frozenset((plan.node_indices[index - 1], plan.node_indices[index]))
+            for index, stripe in enumerate(stripes)
+            if stripe.preceding_digest not in ("", stripes[index - 1].digest)
+        }
+        if len(pairs) == 2 and (common := frozenset.intersection(*pairs)):
+            message = f"its stripes of the update differ from those of nodes {sorted(frozenset.union(*pairs) - common)}"
+            self._checkers.report_wrong_result(WrongResult(min(common), plan.round_number, "revision", message))
+        if pairs:
+            raise IntegrityError(
+                f"each of the node pairs {sorted(map(sorted, pairs))} encoded a stripe differently; "
+                "test the processors and memory of these machines"
+            )
 
     async def _handle_sum_stripe(self, request: web.Request) -> web.StreamResponse:
         plan = await self.read_plan(request)
@@ -151,7 +172,7 @@ class Reducer:
     async def _handle_update_stripe(self, request: web.Request) -> web.StreamResponse:
         stripe = await self._get_update_stripe(await self.read_plan(request), self._node_index)
         headers = {CHECKSUM_HEADER: str(stripe.sum_checksum), DIGEST_HEADER: stripe.digest}
-        return await send_buffer(request, stripe.data, headers)
+        return await send_buffer(request, stripe.data, headers | {PRECEDING_DIGEST_HEADER: stripe.preceding_digest})
 
     async def _collect_stripes(
         self, active: ActiveRound, plan: Plan, get_stripe: Callable[[Plan, int], Awaitable[T]]
@@ -200,19 +221,27 @@ class Reducer:
                 await completion
                 return await active.accumulator.read_sum(share, lambda own_sum: read(own_sum, fills))
 
-    async def _get_sum_stripe(self, sealed: SealedRound, plan: Plan, source_index: int) -> list[Bytes]:
-        """This node's own sums are only completed here. The encoding reads them in place."""
+    async def _get_sum_stripes(
+        self, sealed: SealedRound, owner_indices: Sequence[int], plan: Plan, source_index: int
+    ) -> dict[int, Bytes]:
+        """Return the stripe of each of ``owner_indices``. This node only completes its sums, to read them in place."""
         if source_index == self._node_index:
-            return await self._read_sums(sealed, plan, lambda *_: [])
-        async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
-            return [await self._receive_stripe(response)]
+            return await self._read_sums(sealed, plan, lambda *_: {})
+
+        async def fetch_stripe(owner_index: int) -> Bytes:
+            async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{owner_index}", plan) as response:
+                return await self._receive_stripe(response)
+
+        return dict(zip(owner_indices, await map_concurrently(fetch_stripe, owner_indices, 2), strict=True))
 
     async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
         if source_index == self._node_index:
             return await self._update_stripes.get_result(plan, partial(self._combine_stripe, plan))
         async with self._control.open_reply(source_index, UPDATE_STRIPE_PATH, plan) as response:
             data, headers = await self._receive_stripe(response), response.headers
-        return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), headers[DIGEST_HEADER])
+        return UpdateStripe(
+            data, int(headers[CHECKSUM_HEADER]), headers[DIGEST_HEADER], headers[PRECEDING_DIGEST_HEADER]
+        )
 
     async def _receive_stripe(self, response: ClientResponse) -> Bytes:
         def record_chunk() -> None:
@@ -223,34 +252,42 @@ class Reducer:
     async def _combine_stripe(self, plan: Plan) -> UpdateStripe:
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         active, accepted = sealed.active, sealed.accepted
-        context, is_repeated = active.accumulator.context, self._checkers.region_count == 1
+        context, is_one_region = active.accumulator.context, self._checkers.region_count == 1
         if plan.lost_sites and not set(plan.lost_sites) <= set(await active.fills.find_lost_sites(accepted)):
             raise UnavailableError(f"node {self._node_index} can read a reference delta that the plan omits")
-        stripe, error_sum = _get_stripe(active, plan, self._node_index), None
+        preceding_index = plan.node_indices[plan.node_indices.index(self._node_index) - 1]
+        owner_indices = sorted({self._node_index, preceding_index}) if is_one_region else [self._node_index]
+        error_sum = None
         if is_fault_injected(InjectedFault.WRONG_SUM):
             error_sum = context.create_partial_sum()
             error_sum.inject_error()
         reads = [start_task(self._runtime.blobs.get(item.payload)) for item in context.list_capped_deltas(accepted)]
-        exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripe, sealed))
-        exports = [export for reply in await times.measure_stage("exchange_s", exchange) for export in reply]
+        exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripes, sealed, owner_indices))
+        exports = [reply for reply in await times.measure_stage("exchange_s", exchange) if reply]
         payloads = [await read for read in reads]
 
-        def encode_stripe(own_sum: PartialSum, fills: Fills) -> UpdateStripe:
-            sums = [own_sum, *fills.sums, *exports]
+        def encode_stripe(own_sum: PartialSum, fills: Fills, owner_index: int = self._node_index) -> UpdateStripe:
+            stripe = _get_stripe(active, plan, owner_index)
+            sums = [own_sum, *fills.sums, *(reply[owner_index] for reply in exports)]
             data, checksum = context.combine_stripe(stripe, sums, accepted, payloads, error_sum)
             return UpdateStripe(data, (checksum - fills.checksum) % CHECKSUM_MODULUS, xxh3_64_hexdigest(data))
 
-        def encode_stripe_twice(own_sum: PartialSum, fills: Fills) -> UpdateStripe:
-            result = compute_twice(f"the stripe of node {self._node_index}", partial(encode_stripe, own_sum, fills))
+        def encode_and_check(own_sum: PartialSum, fills: Fills) -> UpdateStripe:
+            encode = partial(encode_stripe, own_sum, fills)
+            if preceding_index == self._node_index:
+                result = compute_twice(f"the stripe of node {self._node_index}", encode)
+            else:
+                result = encode()._replace(preceding_digest=encode(preceding_index).digest)
             try:
                 context.verify_inputs()
             except IntegrityError as error:
                 raise ChangedInputError(f"an input of the update has changed in memory: {error}") from error
             return result
 
-        encoding = self._read_sums(sealed, plan, encode_stripe_twice if is_repeated else encode_stripe)
+        encoding = self._read_sums(sealed, plan, encode_and_check if is_one_region else encode_stripe)
         result = await times.measure_stage("encoding_s", encoding)
-        logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
+        sum_bytes = sum(len(export) for reply in exports for export in reply.values())
+        logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum_bytes, **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
 
