@@ -105,7 +105,7 @@ class ClipReader:
         episode_indices = order[np.searchsorted(ids[order], episode_ids).clip(max=len(ids) - 1)]
         indices: NDArray[np.int64] = self._clip_offsets[episode_indices] + starts // WINDOWS_PER_CLIP
         is_present = (ids[episode_indices] == episode_ids) & (indices < self._clip_offsets[episode_indices + 1])
-        return np.compress(is_present, indices)
+        return np.compress(is_present & (starts >= 0), indices)
 
     def read_clip(self, index: int, on_frame: Callable[[], object] | None = None) -> Clip:
         episode_index, start = self.locate_clip(index)

@@ -101,12 +101,12 @@ class DiskCache:
         with suppress(OSError):
             self._path.unlink()
 
-    def list_keys(self, prefix: bytes) -> list[bytes]:
+    def list_keys(self, prefix: bytes, key_size: int) -> list[bytes]:
+        """SQLite does not check its index against a row, so a damaged file can yield a key of any type or size."""
         with self._suppress_failures():
             bounds = prefix, prefix + b"\xff" * 64
-            return [
-                key for (key,) in self._connect().execute("SELECT key FROM entries WHERE key BETWEEN ? AND ?", bounds)
-            ]
+            rows = self._connect().execute("SELECT key FROM entries WHERE key BETWEEN ? AND ?", bounds)
+            return [key for (key,) in rows if isinstance(key, bytes) and len(key) == key_size]
         return []
 
     def load_or_compute(

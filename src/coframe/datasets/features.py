@@ -47,6 +47,6 @@ class FeatureReader:
 
     def list_cached_clips(self) -> NDArray[np.int64]:
         """Return the indices of the clips that the cache holds, unless their files have changed since."""
-        keys = self._cache.list_keys(self._key_prefix) if self._cache else []
+        keys = self._cache.list_keys(self._key_prefix, KEY_SIZE + _CLIP_KEY.size) if self._cache else []
         episode_ids, starts = np.frombuffer(b"".join(key[KEY_SIZE:] for key in keys), "<u8").reshape(-1, 2).T
         return self.reader.find_clips(episode_ids, starts.astype(np.int64))
