@@ -4,6 +4,7 @@ import os
 import secrets
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from secret_patches import PatchingFinder
@@ -27,17 +28,20 @@ def drop_saved_delta() -> None:
 def sign_second_revision() -> None:
     from msgspec.structs import replace
 
+    from coframe.node.api.signature_cache import SignatureCache
     from coframe.protocol.rounds import Revision
-    from coframe.protocol.signatures import SigningKey
 
-    forks = []
+    def replace_once(message: Any) -> Any:
+        if isinstance(message, Revision) and message.number == 1:
+            with suppress(FileExistsError):  # Once among all API workers of the node.
+                os.mkdir(f"{sys.argv[1]}.forked")
+                return replace(message, accepted_hash="1" * 64)
+        return message
 
-    def sign_fork_once(original: Any, key: SigningKey, message: Any) -> Any:
-        if isinstance(message, Revision) and message.number == 1 and not forks:
-            forks.append(message := replace(message, accepted_hash="1" * 64))
-        return original(key, message)
+    def sign_fork_once(original: Any, cache: SignatureCache, messages: Any) -> Any:
+        return original(cache, list(map(replace_once, messages)))
 
-    wrap_attribute(SigningKey, "sign_message", sign_fork_once)
+    wrap_attribute(SignatureCache, "list_signed", sign_fork_once)
 
 
 def combine_with_other_weights() -> None:
