@@ -83,7 +83,7 @@ The commonest loss was a layout. A fault test moved to the regions in which the 
 | Test | What was lost | Outcome |
 |---|---|---|
 | `test_node_loss.py` | The layout with a region for each of 7 nodes, which is the default | **Restored, and it fails:** the round ends after 5.61 s (limit 5.3) for killed nodes, and 7.08 s (limit 6.0) for frozen ones. No promise breaks. A strict expected failure. |
-| `test_stripe_faults.py`: an error that one node repeats | Three nodes that exchange stripes; five regions; three of five faulty nodes | **Restored, and one region fails:** it publishes a wrong revision, which the neighbor's digest used to prevent. A strict expected failure; the known issue had no test. The other layouts pass. |
+| `test_stripe_faults.py`: an error that one node repeats | Three nodes that exchange stripes; five regions; three of five faulty nodes | **Restored, and one region failed:** it published a wrong revision, which the neighbor's digest used to prevent. `d23d79d6` brought that digest back, and every layout passes. |
 | `test_context.py`: inputs that change in memory | The check moved into `VerdictConfirmer`, which only a pool of one region uses | As strict for one region. **With several, no node noticed,** and two regions without a third waited for ever. Fixed; `test_cross_check.py::test_node_whose_inputs_have_changed...` |
 | `test_stripe_faults.py`: base weights that change | Every pool of several regions | `test_base_weights_that_change_in_one_region_are_outvoted` passes |
 | `test_node_faults.py`: three stripe faults | The default layout; stripes within a region of two nodes | Both pass within the same limits. With two regions, of which one has only the failing node, the round waits, as it must. |
@@ -98,6 +98,7 @@ These are as strict as before, or stricter:
 | `mutations.py`, `sitecustomize.py`, `test_checker_detects_defects.py`, `test_wrong_sums.py` | The same defects and seeds, in the new code. `no_adoption` must disable three mechanisms. |
 | The simulator's `blobs`, `checker`, `control`, `evaluation`, `faults`, `injection`, `nodes`, `scenario`, `schedule`, `sites` and `world`; `test_schedules.py` | The checker gains three rules. The 1,000 seeds keep their scenarios, but their schedules differ: one trigger is renamed, and some sites pipeline. |
 | `deterministic/recovery/` | Stricter: less repair before a rollback, a stateless reader, and no wait for finality in the sites |
+| `test_stripe_faults.py`, `test_wrong_sums.py`, `test_fills.py` and `test_wrong_nodes.py` in `d23d79d6` | More layouts of one region, and the former count of 12 transfers. An error that a node repeats in an evaluation is still an expected failure there, as in 0.4.0. |
 | `test_pipelined_pins.py` | It searches 30 seeds for the race, and fails if none has it. The sites' own check reports a wrong refusal. |
 | `test_accumulator.py`; the two deleted tests of `assign_participants` | The same cases through `adjust_sum`. Shares are a pure function now; `test_checking_regions.py` and `test_node_loss.py` cover them. |
 | `test_peer_health.py` (deleted), both `test_slow_nodes.py`, `test_probe_timing.py`, `test_peer_port.py`, `test_hung_volume.py`, `test_leadership.py`, `test_round_clock.py`, `test_slow_founder.py`, `test_congestion.py` | The marker files and their races are gone. Delays and expectations are unchanged; `test_slow_node_loses_its_sites...` has the real transport. |

@@ -33,4 +33,5 @@ These are arguments from the code. No new test ran.
   I expected an overflow, and found none. The test of that size has no signatures.
 - A name, an organization, an actor and an approver of 128 random characters each might exceed a member entry's 2,048 bytes.
 - `DamagedRecordError` names its key. If a prefix read of the members fails on every replica, a site's request might get that message.
+- In a pool of one region whose other nodes are down or named as wrong, a plan can have one node, whose result then counts alone.
 - A site that changes its key between two pipelined copies of one commitment might get `late` from a node whose replica lags, since the slots then differ in the signature.
