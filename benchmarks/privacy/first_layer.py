@@ -53,30 +53,49 @@ def normalize_rows(rows: np.ndarray) -> np.ndarray:
     return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
 
 
-def search_shelves(residual: np.ndarray, shelf_features: np.ndarray, starts: np.ndarray) -> np.ndarray:
-    """Return the shelf indexes whose summed features have the largest Rayleigh quotient, by coordinate ascent."""
+def search_shelves(
+    residual: np.ndarray, shelf_features: np.ndarray, starts: np.ndarray, norm_penalty: float = 0
+) -> np.ndarray:
+    """Return the shelf indexes whose summed features have the largest Rayleigh quotient, by coordinate ascent.
+
+    Columns of ``starts`` beyond SHELF_COUNT are a second floor plan, which is subtracted. ``norm_penalty`` is added to
+    the quotient's denominator, so that the two do not cancel.
+    """
     masks, indexes = list_shelf_masks(), starts.copy()
     forms = shelf_features @ residual, shelf_features
     diagonals = [np.sum(form * shelf_features, axis=1) for form in forms]
-    for step in range(SWEEP_COUNT * SHELF_COUNT):
-        fixed = np.delete(indexes, step % SHELF_COUNT, axis=1)
-        features = shelf_features[fixed].sum(axis=1)
+    is_first = np.arange(starts.shape[1]) < SHELF_COUNT
+    for column in list(range(starts.shape[1])) * SWEEP_COUNT:
+        fixed, is_same_plan = np.delete(indexes, column, axis=1), np.delete(is_first == is_first[column], column)
+        signs = np.float32(2 * is_same_plan - 1)
+        features = signs @ shelf_features[fixed]
         numerators, denominators = (
-            np.sum(form[fixed].sum(axis=1) * features, axis=1, keepdims=True) + 2 * features @ form.T + diagonal
+            np.sum(signs @ form[fixed] * features, axis=1, keepdims=True) + 2 * features @ form.T + diagonal
             for form, diagonal in zip(forms, diagonals, strict=True)
         )
-        scores = np.where(masks[fixed].max(axis=1) @ masks.T > MAX_SHELF_OVERLAP, -np.inf, numerators / denominators)
-        indexes[:, step % SHELF_COUNT] = scores.argmax(axis=1)
+        overlaps = masks[fixed[:, is_same_plan]].max(axis=1) @ masks.T
+        scores = np.where(overlaps > MAX_SHELF_OVERLAP, -np.inf, numerators / (denominators + norm_penalty))
+        indexes[:, column] = scores.argmax(axis=1)
     return indexes[scores.max(axis=1).argmax()]
+
+
+def compute_whitening(covariance: np.ndarray, exponent: float, floor: float = 1) -> np.ndarray:
+    """Return a symmetric matrix that attenuates the eigenvalues above ``floor`` times their mean."""
+    values, vectors = np.linalg.eigh(covariance)
+    return np.float32(vectors * (1 + values / values.mean() / floor) ** -exponent @ vectors.T)
+
+
+def compute_gray_projection() -> np.ndarray:
+    """Return [pixel, feature] for a pattern that is equal in all channels."""
+    projection = np.float32(STEM.frame_projection).sum(axis=2).reshape(FRAME_SIZE**2, -1)
+    return projection - projection.mean(axis=0)  # The stem centers each frame.
 
 
 def recover_floor_plans(first_layers: np.ndarray, shadow_layers: Sequence[np.ndarray], site_count: int) -> np.ndarray:
     """Return ``site_count`` candidate maps. The first layers of each pool are [revision, feature, unit]."""
-    projection = np.float32(STEM.frame_projection).sum(axis=2).reshape(FRAME_SIZE**2, -1)
-    projection -= projection.mean(axis=0)  # The stem centers each frame.
+    projection = compute_gray_projection()
     population = np.float32(build_shelf_maps(POPULATION_SEEDS) - get_prior()) @ projection
-    values, vectors = np.linalg.eigh(population.T @ population)
-    whitening = vectors * (1 + values / values.mean()) ** -WHITENING_EXPONENT @ vectors.T
+    whitening = compute_whitening(population.T @ population, WHITENING_EXPONENT)
     projection, population = normalize_rows(projection) @ whitening, normalize_rows(population @ whitening)
     shadow_projector = np.mean([compute_mean_projector(layers) for layers in shadow_layers], axis=0)
     target = whitening @ (shadow_projector - compute_mean_projector(first_layers)) @ whitening

@@ -12,14 +12,21 @@ import numpy as np
 
 from benchmarks.learning.pools import get_assets, get_definition, get_held_out_episodes
 from benchmarks.privacy.aggregates import MODEL, STEM, build_shelf_maps
-from benchmarks.privacy.first_layer import POPULATION_SEEDS, WHITENING_EXPONENT, compute_mean_projector, normalize_rows
+from benchmarks.privacy.first_layer import (
+    POPULATION_SEEDS,
+    WHITENING_EXPONENT,
+    compute_gray_projection,
+    compute_mean_projector,
+    compute_whitening,
+    normalize_rows,
+)
 from benchmarks.privacy.separation import get_prior
 from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.model.data import EpisodeSource, Transitions
 from coframe.model.layout import split_layers
 from coframe.simulation.federation import Federation, TrainingSite
-from coframe.simulation.warehouse import FRAME_SIZE, generate_mixed_episodes
+from coframe.simulation.warehouse import generate_mixed_episodes
 from coframe.site.scene_differences import remove_scene_differences
 
 SITE_COUNT, TWO_SCENE_COUNT, ROUND_COUNT = 20, 5, 12
@@ -37,11 +44,9 @@ def compute_decoder_projector(revisions: np.ndarray) -> np.ndarray:
 
 def score_differences(target: np.ndarray, seeds: list[int]) -> np.ndarray:
     """Return the quadratic form of the difference of each two floor plans, in deviations of other warehouses'."""
-    projection = np.float32(STEM.frame_projection).sum(axis=2).reshape(FRAME_SIZE**2, -1)
-    projection -= projection.mean(axis=0)
+    projection = compute_gray_projection()
     population = np.float32(build_shelf_maps(POPULATION_SEEDS) - get_prior()) @ projection
-    values, vectors = np.linalg.eigh(population.T @ population)
-    whitening = vectors * (1 + values / values.mean()) ** -WHITENING_EXPONENT @ vectors.T
+    whitening = compute_whitening(population.T @ population, WHITENING_EXPONENT)
     maps = np.float32(build_shelf_maps([*seeds, *range(7000, 7600)]))
     rows = normalize_rows((maps[::2] - maps[1::2]) @ normalize_rows(projection) @ whitening) @ whitening
     own, others = np.split(np.sum(rows @ target * rows, axis=1), [len(seeds) // 2])
