@@ -44,7 +44,7 @@ Each unseen warehouse gets the offset of 128 other episodes. The genesis has 0.5
 | **Centered** | **0, 0, 0** (others 0.2%) | **0, 1, 0** (others 1.2%) | 0.299 / 0.293, 0.299 / 0.293, 0.297 / 0.294 | 109%, 111%, 111% |
 | The same models on unchanged frames | | | 0.328 / 0.319, 0.327 / 0.318, 0.324 / 0.319 | 97%, 99%, 98% |
 
-The gain comes from centering at use. Measured from the centered genesis, the improvement is 97% to 99% of the first row's. We did not score the first row's models on centered frames.
+The gain comes from centering at use. Measured from the centered genesis, the improvement is 97% to 99% of the first row's. [Scored on centered frames too](centering-recovery.md#is-98-of-the-learning-kept), the first row's models gain as much.
 
 **Real logs.** Three sites with one episode of a Unitree G1 each, one seed, the mean held-out 1-step ratio of rounds 16 to 20 in three splits. The held-out episode gets the offset of one site's episode.
 In the second row, each site and the held-out episode also have their own static pattern of 15 levels.
@@ -122,5 +122,5 @@ No real logs of several scenes were available. A stem that is fitted to real log
 
 ## What remains
 
-- The predictor learns the mean of the sites' collisions. No method here reads it.
+- The predictor learns the mean of the sites' collisions, and a rare second scene is not removed. [Adapted methods](centering-recovery.md) read both.
 - `full` and real images were not attacked. The cost of turnover in learning was not measured again.
