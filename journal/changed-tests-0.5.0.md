@@ -99,6 +99,7 @@ These are as strict as before, or stricter:
 | The simulator's `blobs`, `checker`, `control`, `evaluation`, `faults`, `injection`, `nodes`, `scenario`, `schedule`, `sites` and `world`; `test_schedules.py` | The checker gains three rules. The 1,000 seeds keep their scenarios, but their schedules differ: one trigger is renamed, and some sites pipeline. |
 | `deterministic/recovery/` | Stricter: less repair before a rollback, a stateless reader, and no wait for finality in the sites |
 | `test_stripe_faults.py`, `test_wrong_sums.py`, `test_fills.py` and `test_wrong_nodes.py` in `d23d79d6` | More layouts of one region, and the former count of 12 transfers. An error that a node repeats in an evaluation is still an expected failure there, as in 0.4.0. |
+| `sitecustomize.py` in `10719bbb`: `sign_second_revision` | The same fault, one signed fork of revision 1, and the same assertion. It now enters before the signature cache, which made the old defect's fork the only chain. It was read, not run. |
 | `test_pipelined_pins.py` | It searches 30 seeds for the race, and fails if none has it. The sites' own check reports a wrong refusal. |
 | `test_accumulator.py`; the two deleted tests of `assign_participants` | The same cases through `adjust_sum`. Shares are a pure function now; `test_checking_regions.py` and `test_node_loss.py` cover them. |
 | `test_peer_health.py` (deleted), both `test_slow_nodes.py`, `test_probe_timing.py`, `test_peer_port.py`, `test_hung_volume.py`, `test_leadership.py`, `test_round_clock.py`, `test_slow_founder.py`, `test_congestion.py` | The marker files and their races are gone. Delays and expectations are unchanged; `test_slow_node_loses_its_sites...` has the real transport. |
