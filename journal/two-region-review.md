@@ -12,6 +12,7 @@ It read the code and asked of each value that reaches a signature: which node pr
 | The retired shared key had the region `""`, which counted as a region | In an upgraded pool, each host has had that key. With it, one region's key passed the threshold for a stored head, a backup's log and a recovery's log. | It counts only as the sole region | `test_trust_chain.py::test_shared_key_is_no_second_region` |
 | With several regions, no evaluation checked its inputs in memory | Without a third region, a node repeated its contradicted verdict for ever. No wrong result. | It checks them before each such repetition, and restarts if they have changed | `test_cross_check.py::test_node_whose_inputs_have_changed...` |
 | The notice of damaged metadata listed keys such as `members/site-north` | A viewer of a single-node pool read a site's name | A viewer's notice omits the keys | `test_accountability.py::test_viewer_reads...` |
+| A reply gave any caller the message of `DamagedRecordError`, with the record's key | Shown at the API's error handler, and not with a real site | The reply omits the key, and the node logs it | `test_error_replies.py` |
 
 For an invalid slot there were three options. Waiting, as for a verdict without an attestation, lets one wrong node stop the round. A refusal would put a commitment in the report that replay rejects.
 Ignoring it publishes the round without that delta. The cost is one Ed25519 verification for each delta on each node, when the slot first arrives; it was not timed.
@@ -32,6 +33,5 @@ These are arguments from the code. No new test ran.
 - The signatures now use some of the padding that hides a round's offenders. In the simulator, the entry that ends a round compresses to 1,404 bytes with one node, 2,004 with 2 + 2 + 1 and 2,216 with 3 + 3 + 1, of at least 4,096.
   I expected an overflow, and found none. The test of that size has no signatures.
 - A name, an organization, an actor and an approver of 128 random characters each might exceed a member entry's 2,048 bytes.
-- `DamagedRecordError` names its key. If a prefix read of the members fails on every replica, a site's request might get that message.
 - In a pool of one region whose other nodes are down or named as wrong, a plan can have one node, whose result then counts alone.
 - A site that changes its key between two pipelined copies of one commitment might get `late` from a node whose replica lags, since the slots then differ in the signature.

@@ -41,6 +41,7 @@ from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.blobs.fetching import MissingPiecesError
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 from coframe.storage.blobs.store import AbsentRoundBlobError
+from coframe.storage.metadata.checksums import DamagedRecordError
 from coframe.storage.metadata.write_conditions import require_for_writes
 
 ROUTES = [
@@ -93,6 +94,9 @@ async def translate_errors(
 ) -> web.StreamResponse:
     try:
         return await handler(request)
+    except DamagedRecordError as error:  # Its key can name another site.
+        logger.warning("request_failed", method=request.method, path=request.path, error=repr(error))
+        return build_refusal(Reason.UNAVAILABLE, "a metadata record on this node is damaged; the node's log names it")
     except RefusalError as error:
         return build_refusal(error.reason, error.message)
     except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
