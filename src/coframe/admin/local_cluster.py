@@ -31,6 +31,7 @@ from coframe.protocol.members import PoolIdentity
 
 NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025
+PAUSE_TIMEOUT_S = 2.0  # A thread that waits for a hung disk takes no signal.
 PROBE_TIMEOUT_S = 5.0
 READY_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0
@@ -150,7 +151,11 @@ class LocalCluster:
                 os.killpg(self._processes[node_index].pid, signal_number)
 
     def pause_node(self, node_index: int) -> None:
+        """Return once the node's processes have stopped. Their other threads run until one has taken the signal."""
         self._signal_group(node_index, signal.SIGSTOP)
+        process, deadline = self._processes.get(node_index), time.monotonic() + PAUSE_TIMEOUT_S
+        while process is not None and _has_running_process(process.pid) and time.monotonic() < deadline:
+            time.sleep(0.001)
 
     def resume_node(self, node_index: int) -> None:
         self._signal_group(node_index, signal.SIGCONT)
@@ -263,6 +268,14 @@ def list_group_processes(group_ids: Sequence[int | None]) -> list[list[psutil.Pr
             if (group_id := os.getpgid(process_id)) in members:
                 members[group_id].append(psutil.Process(process_id))
     return [members[group_id] for group_id in group_ids]
+
+
+def _has_running_process(group_id: int) -> bool:
+    for process in list_group_processes([group_id])[0]:
+        with suppress(psutil.Error):
+            if process.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE):
+                return True
+    return False
 
 
 def _has_live_process(group_id: int) -> bool:
