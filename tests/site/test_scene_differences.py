@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from coframe.model.data import EpisodeSource
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
@@ -28,9 +28,9 @@ def sample_transitions(scene_count, count=SAMPLE_COUNT):
     return create_source(scene_count).sample_transitions(count, b"")
 
 
-def measure_scene_distance(transitions):
-    """Return the distance between the mean frames of two scenes, whose episodes alternate."""
-    is_first = transitions.transition_ids // 8 % 2 == 0
+def measure_scene_distance(transitions, period=2):
+    """Return the distance between the mean frames of two scenes, of which one has each ``period``-th episode."""
+    is_first = transitions.transition_ids // 8 % period == 0
     return np.linalg.norm(transitions.current[is_first].mean(axis=0) - transitions.current[~is_first].mean(axis=0))
 
 
@@ -43,6 +43,18 @@ def test_site_trains_without_the_difference_of_its_two_scenes(pool, pool_assets,
         contributor.source = create_source(2)
         examples = contributor.sample_transitions(job)
     assert measure_scene_distance(examples) < 0.15 * measure_scene_distance(sample_transitions(2))
+
+
+@pytest.mark.parametrize(
+    "period", [2, pytest.param(32, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is rare"))]
+)
+def test_second_scene_in_one_episode_of_a_period_is_removed(period):
+    episodes = generate_mixed_episodes(STEM, range(2), EPISODE_COUNT)
+    indices = 2 * np.arange(EPISODE_COUNT) + (np.arange(EPISODE_COUNT) % period == 0)
+    source = EpisodeSource(Episodes(episodes.frame_features[indices], episodes.action_features[indices]))
+    before = source.sample_transitions(SAMPLE_COUNT, b"")
+    after = remove_scene_differences(STEM, before)
+    assert measure_scene_distance(after, period) < 0.15 * measure_scene_distance(before, period)
 
 
 def test_projection_keeps_the_changes_and_the_state():
