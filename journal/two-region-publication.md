@@ -120,3 +120,16 @@ A node that always errs differs from both neighbours, which names it. An error i
 ## Size
 
 `reducer.py`, `director.py`, `publisher.py`, `ending.py` and `fills.py` had 827 lines. They now have 909, and `result_builder.py`, `result_copier.py`, `agreement.py`, `seal.py` and `sum_transfer.py` add 597.
+
+## All changes together, across regions
+
+e7c1c498 alternated with 0.4.0 on an idle machine of 32 virtual CPUs, with the workload `burst` and real TCP. All 36 deltas of each run were accepted, the checker was clean, and the replay matched.
+
+| Release and round | `round_s` | `publish_s` | `overhead_s` | Between regions, MB |
+|---|---|---|---|---|
+| 0.4.0, first | 26.5, 21.0, 21.2 | 6.4, 6.4, 6.4 | 19.7, 15.1, 15.4 | 1,727 to 1,987 |
+| e7c1c498, first | 8.2, 7.0, 7.7 | 1.15, 0.96, 0.98 | 5.1, 4.5, 5.0 | 177 to 186 |
+| 0.4.0, second | 19.1, 17.4, 21.7 | 3.5, 4.1, 4.4 | 13.5, 12.1, 16.8 | 680 to 756 |
+| e7c1c498, second | 4.8, 5.2, 5.3 | 1.15, 1.06, 1.19 | 2.9, 4.0, 4.0 | 157 to 169 |
+
+A second round takes 24% to 30% of 0.4.0's time, and a first one 31% to 36%, against the goal of a third.
