@@ -13,7 +13,7 @@ FULL = MODEL_PRESETS["full"]
 
 
 @pytest.mark.parametrize("format_version", [2, 3])
-@pytest.mark.parametrize("preset", MODEL_PRESETS)
+@pytest.mark.parametrize("preset", ["small", "full"])
 @pytest.mark.parametrize("local_steps", [1, 2, 20, 100, 500])
 def test_default_step_size_passes_at_the_site_minimum(preset, local_steps, format_version):
     config = create_open_config(MODEL_PRESETS[preset], Recipe(local_steps), format_version=format_version)

@@ -127,4 +127,6 @@ class Recipe(HashedMessage, frozen=True):
 MODEL_PRESETS = {
     "small": ModelConfig(256, 16, 128, Architecture()),
     "full": ModelConfig(256, 16, 3072, Architecture(decoder_width=512)),
+    # The encoder is that of `full`, so the probes cost no more for each weight. See journal/large-preset.md.
+    "large": ModelConfig(256, 16, 3072, Architecture(predictor_depth=6, predictor_width=7552, decoder_width=512), 256),
 }

@@ -154,7 +154,7 @@ def draw_quantity(quantity: Quantity, generator: random.Random) -> float:
 
 
 class PoolSpec(Table, frozen=True, kw_only=True):
-    preset: Literal["small", "full"] = "small"
+    preset: Literal["small", "full", "large"] = "small"
     node_count: Literal[1, 3, 5, 7] = 3
     regions: tuple[RegionName, ...] | UnsetType = UNSET  # One for each node. Default: each node is its own region.
     quorum: PositiveCount = 1

@@ -72,7 +72,7 @@ _SETUP_COMMANDS = (
             help="Once for each node. A node uses 5 ports from PORT (7400).",
         ),
         _REGION_OPTION,
-        Option(["--preset"], help="The model size: small (the default) or full."),
+        Option(["--preset"], help="The model size: small (the default), full or large."),
         create_single_option(
             "--public-logs",
             PATH,
