@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.model.data import Transitions
+from coframe.model.formats import FORWARD_SHIFT, quantize_weights
 from coframe.model.layout import initialize_weights, list_layers, split_layers
 from coframe.model.network import Network
 from coframe.model.step_table import BATCH_SIZE
@@ -54,7 +55,7 @@ def test_training_changes_every_new_unit_differently() -> None:
 def test_widened_weights_have_a_fixed_hash() -> None:
     """Replay recomputes a widening, so its result must never change."""
     widened = widen_weights(NARROW, initialize_weights(NARROW, 1), WIDER_MODELS["all"], 2)
-    assert hash_bytes(widened.tobytes()) == "9cb6737ea851e25a1c4d0708795978fe86c1c37dc5c2380b4ebf68fd3ceccd71"
+    assert hash_bytes(widened.tobytes()) == "2f22e109984438176e20af2f3994ede975acdbda1774d2e286e80ef0c757de0f"
 
 
 @pytest.mark.parametrize(
@@ -68,3 +69,10 @@ def test_widened_weights_have_a_fixed_hash() -> None:
 def test_a_change_other_than_growth_is_refused(model: ModelConfig, message: str) -> None:
     with pytest.raises(WideningError, match=message):
         check_widening(WIDER_MODELS["hidden"], model)
+
+
+def test_an_update_below_half_a_forward_unit_reaches_the_neutral_weights() -> None:
+    model = WIDER_MODELS["all"]
+    neutral = split_layers(model, widen_weights(NARROW, create_narrow_weights(), model, 2))[4][64:-1, :64]
+    assert not quantize_weights(neutral).any()
+    assert quantize_weights(neutral + (1 << FORWARD_SHIFT) // 4).mean() == pytest.approx(0.25, abs=0.02)

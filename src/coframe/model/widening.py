@@ -6,7 +6,7 @@ weights and random weights to its readers. So each is neutral, and one side of i
 
 import numpy as np
 
-from coframe.model.formats import Int32Array
+from coframe.model.formats import FORWARD_SHIFT, Int32Array
 from coframe.model.layout import initialize_weights, list_layers, split_layers
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
@@ -35,6 +35,15 @@ def check_widening(model: ModelConfig, wider_model: ModelConfig) -> None:
             )
 
 
+def _reduce_to_remainders(weights: Int32Array) -> None:
+    """Replace random master weights, in place, by random ones whose forward weights are 0.
+
+    Exact zeros would ignore every update below half a forward unit, which in a wide layer is most of a round's update.
+    """
+    weights &= (1 << FORWARD_SHIFT) - 1
+    weights -= 1 << FORWARD_SHIFT - 1
+
+
 def widen_weights(model: ModelConfig, weights: Int32Array, wider_model: ModelConfig, seed: int) -> Int32Array:
     """Return weights of `wider_model` with the same decoded predictions. Its latents end with additional zeros."""
     check_widening(model, wider_model)
@@ -48,7 +57,7 @@ def widen_weights(model: ModelConfig, weights: Int32Array, wider_model: ModelCon
         existing_columns = target[:, : layer.output_width]
         existing_columns[: new_rows.start], existing_columns[new_rows.stop :] = np.split(source, [leading_count])
         if not layer.reads_latent:
-            existing_columns[new_rows] = 0
+            _reduce_to_remainders(existing_columns[new_rows])
         if layer.writes_latent:
-            target[:, layer.output_width :] = 0
+            _reduce_to_remainders(target[:, layer.output_width :])
     return widened
