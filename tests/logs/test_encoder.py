@@ -170,13 +170,18 @@ def test_pool_init_names_what_is_wrong_with_the_encoder(tmp_path):
             invoke_command(*arguments)
 
 
-def test_downloaded_resnet_recognizes_a_photograph(tmp_path):
+def convert_downloaded_model(directory, *options):
     try:
-        invoke_command("model", "encoder", path := tmp_path / "resnet18.onnx", "--stages", 4)
+        invoke_command("model", "encoder", path := directory / "encoder.onnx", *options)
     except EncoderError as error:
         if "cannot be downloaded" not in str(error):
             raise
         pytest.skip(str(error))
+    return path
+
+
+def test_downloaded_resnet_recognizes_a_photograph(tmp_path):
+    path = convert_downloaded_model(tmp_path, "--stages", 4)
     from huggingface_hub import hf_hub_download
 
     weights = safetensors.numpy.load_file(hf_hub_download("timm/resnet18.a1_in1k", "model.safetensors"))
@@ -296,3 +301,39 @@ def test_process_that_fails_to_load_the_encoder_is_stopped():
     with pytest.raises(EncoderError) as error:
         IsolatedEncoder(b"not a model", (8, 8)).load()
     assert error.traceback and set(psutil.Process().children()) <= earlier_children
+
+
+# The first 2 channels of the 3 x 4 patch tokens that `transformers` computes: benchmarks/model/dinov2_reference.py.
+DINOV2_TOKENS = [
+    [[-0.014, -0.287], [-0.227, 0.503], [0.179, 1.698], [-0.522, 3.509]],
+    [[0.845, 2.775], [-0.701, 1.306], [-0.379, 2.726], [-1.545, 5.055]],
+    [[0.568, 0.626], [-0.751, -0.616], [-1.564, -0.735], [-1.666, 2.676]],
+]
+
+
+def test_downloaded_dinov2_gives_the_tokens_of_its_reference_implementation(tmp_path):
+    path = convert_downloaded_model(tmp_path, "--model", "facebook/dinov2-small")
+    rows, columns, channels = np.indices((42, 56, 3))
+    frames = ((rows * columns + 80 * channels) % 256).astype(np.uint8)[None]
+    tokens = FrameEncoder.from_file(path).embed_frames(frames, 4)
+    assert tokens.shape == (1, 3, 4, 384)
+    np.testing.assert_allclose(tokens[0, ..., :2], DINOV2_TOKENS, atol=0.002)
+    full_size = path.stat().st_size
+    convert_downloaded_model(tmp_path, "--model", "facebook/dinov2-small", "--stages", 1)
+    assert path.stat().st_size < full_size / 3
+
+
+@pytest.mark.parametrize(
+    ("config", "message"),
+    [
+        ('{"model_type": "bert"}', "has the model_type 'bert', expected a ResNet of timm or a DINOv2 model"),
+        ('{"model_type": "dinov2"}', "missing required field `num_hidden_layers`"),
+        ('{"model_type": "dinov2", "num_hidden_layers": 2, "num_attention_heads": 2}', "no tensor 'embeddings.cls"),
+    ],
+)
+def test_other_model_is_not_converted(tmp_path, config, message):
+    (tmp_path / "config.json").write_text(config)
+    (tmp_path / "preprocessor_config.json").write_text('{"image_mean": [0, 0, 0], "image_std": [1, 1, 1]}')
+    safetensors.numpy.save_file({"weight": KERNEL}, tmp_path / "model.safetensors")
+    with pytest.raises(EncoderError, match=message):
+        invoke_command("model", "encoder", tmp_path / "encoder.onnx", "--model", tmp_path)

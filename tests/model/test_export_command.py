@@ -14,6 +14,7 @@ from tests.administration.live_pool import (
     invoke_command,
     start_pool,
 )
+from tests.model.test_robot_exports import create_session
 
 
 def test_pool_and_bundle_export_the_same_revisions(tmp_path):
@@ -40,6 +41,8 @@ def test_pool_and_bundle_export_the_same_revisions(tmp_path):
     assert genesis[2] != head[2]
     assert export_revision("--bundle", tmp_path / "bundle") == head
     assert export_revision("--bundle", tmp_path / "bundle", "--revision", 0) == genesis
+    invoke_command("model", "export", tmp_path / "model.onnx", "--bundle", tmp_path / "bundle")
+    assert create_session(tmp_path / "model.onnx").get_modelmeta().custom_metadata_map["revision_hash"] == head[1]
     command = sys.executable, "-m", "coframe", "model", "export", "/dev/stdout", "--bundle", tmp_path / "bundle"
     result = subprocess.run(command, capture_output=True, check=True, timeout=120)
     assert safetensors.numpy.load(result.stdout)["encoder.0.weight"].tobytes() == head[2]

@@ -25,6 +25,7 @@ from coframe.site.input_transform import load_frame_offset, update_frame_offset
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import SiteSettings
 from coframe.site.status import read_status
+from tests.model.test_robot_exports import create_session
 from tests.site.conftest import MODEL
 from tests.site.mock_pool import MockPool
 from tests.site.test_agent import run_audited_round
@@ -102,6 +103,20 @@ async def test_scores_and_exports_are_centered(pool, site_directory, tmp_path, l
     models = list(map(WorldModel.load, paths))
     assert max(*ratios, *map(measure_ratio, models)) < MAX_CENTERED_RATIO
     assert [model.metadata["frames"] for model in models] == ["centered"] * len(paths)
+
+
+async def test_each_onnx_export_of_a_site_is_centered(pool, site_directory, tmp_path):
+    paths = [tmp_path / f"{name}.onnx" for name in ("daemon", "tuned", "command", "finetune")]
+    await run_audited_round(pool, site_directory, export_path=paths[0], tuned_export_path=paths[1])
+    await run_command("model", "export", paths[2], "--credentials", site_directory)
+    await run_command("site", "finetune", paths[3], "-d", site_directory)
+    frames, actions = PLAIN_FRAMES + BACKGROUND, RAW.actions[:, 0].astype(np.float32)
+    for session in map(create_session, paths):
+        (latents, features), (_, following) = (session.run(None, {"frames": frames[:, step]})[:2] for step in (0, 1))
+        [predicted] = session.run(["next_latents"], {"latents": latents, "actions": actions})
+        before, after = (session.run(None, {"latents_to_decode": item})[-1] for item in (latents, predicted))
+        changes = following - features
+        assert np.square(after - before - changes).sum() < MAX_CENTERED_RATIO * np.square(changes).sum()
 
 
 async def test_export_without_logs_is_centered_by_its_user(site_directory, tmp_path):

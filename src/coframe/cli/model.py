@@ -29,6 +29,7 @@ from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import is_round_aborted, is_round_lost
+from coframe.site.export_files import check_export_packages, write_export
 from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, is_centered
 from coframe.site.manifest import read_manifest
 from coframe.site.revision_commands import find_round_config
@@ -36,7 +37,6 @@ from coframe.site.site_export import Export, build_site_export, describe_revisio
 from coframe.site.site_inputs import hash_match
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import load_input_transform
-from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 
 @interrupt_immediately()
@@ -44,11 +44,12 @@ def export_revision(
     output_path: Path, credentials: Path | None, bundle_directory: Path | None, revision: int | None, as_json: bool
 ) -> None:
     source = choose_source(credentials, bundle_directory)
+    check_export_packages(output_path)
     if bundle_directory is None:
         content, metadata = run_with_client(source, lambda client: _export_from_pool(client, source, revision))
     else:
         content, metadata = asyncio.run(_export_from_bundle(source, revision))
-    write_output_file(output_path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    write_export(output_path, content)
     reserve_standard_output(output_path)
     if as_json:
         print_json({**metadata, "revision": int(metadata["revision"]), "path": output_path})

@@ -5,7 +5,7 @@ Only `pool init`, sites and the Python API run it, and only they need the packag
 
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -43,7 +43,7 @@ def _iterate_messages(message: Any) -> Iterator[Any]:
                 yield from _iterate_messages(child)
 
 
-def _sanitize_model(content: bytes) -> bytes:
+def sanitize_model(content: bytes) -> bytes:
     """Return a model that has only the checked fields. Raises `EncoderError` unless it is standard and complete."""
     import onnx
     from google.protobuf.message import DecodeError
@@ -74,7 +74,7 @@ def _create_session(content: bytes, thread_count: int) -> Any:
     try:
         import onnxruntime
 
-        content = _sanitize_model(content)
+        content = sanitize_model(content)
     except ModuleNotFoundError as error:
         raise EncoderError(f"a pretrained encoder needs the package {error.name}; {INSTALLATION_ADVICE}") from error
     options = onnxruntime.SessionOptions()
@@ -112,6 +112,15 @@ def _average_cells(grid: NDArray[Any], max_side: int) -> NDArray[np.float32]:
     return grid
 
 
+def parse_image_statistics(metadata: Mapping[str, str]) -> NDArray[np.float32]:
+    """Return the mean and the deviation of a model's input, each [3, 1, 1] and in pixel values."""
+    texts = [metadata.get(key, default) for key, default in _IMAGENET_STATISTICS.items()]
+    try:
+        return 255 * np.array([text.split(",") for text in texts], np.float32).reshape(2, 3, 1, 1)
+    except ValueError as error:
+        raise EncoderError(f"the encoder's image_mean and image_std are {texts}, expected 3 numbers each") from error
+
+
 class _Runtime(NamedTuple):
     session: Any
     input_shape: list[int | None]  # None for an axis of any size.
@@ -143,15 +152,7 @@ class FrameEncoder:
         shape = [size if isinstance(size, int) else None for size in inputs[0][1]] if len(inputs) == 1 else []
         if len(shape) != 4 or inputs[0][0] != "tensor(float)" or shape[0] not in (1, None) or shape[1] not in (3, None):
             raise EncoderError(f"the encoder's inputs are {inputs}, expected one of float (batch, 3, height, width)")
-        metadata = _IMAGENET_STATISTICS | session.get_modelmeta().custom_metadata_map
-        texts = [metadata[key] for key in _IMAGENET_STATISTICS]
-        try:
-            mean, deviation = 255 * np.array([text.split(",") for text in texts], np.float32).reshape(2, 3, 1, 1)
-        except ValueError as error:
-            raise EncoderError(
-                f"the encoder's image_mean and image_std are {texts}, expected 3 numbers each"
-            ) from error
-        return _Runtime(session, shape, mean, deviation)
+        return _Runtime(session, shape, *parse_image_statistics(session.get_modelmeta().custom_metadata_map))
 
     def load(self) -> str:
         """Check and load the model, and return the name of the execution provider. Raises `EncoderError`."""

@@ -9,17 +9,15 @@ from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError, safe_open
 
 from coframe.model.export import ENCODER_EXPORT_FORMAT, EXPORT_FORMAT, MEAN_TENSOR_NAME, fold_frame_offset
-from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, Int16Array, ShapeError, check_shape
+from coframe.model.export_arithmetic import FEATURE_LIMIT, ExportArithmetic, count_layers
+from coframe.model.formats import ShapeError, check_shape
 from coframe.model.layout import Part
-from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
-from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.releases import UPGRADE_ADVICE
 
 Float32Array = NDArray[np.float32]
 
-_FEATURE_LIMIT = STEM_LIMIT / BIAS_INPUT
-_ACTIVATION_LIMIT = INT16_LIMIT / BIAS_INPUT
-_NEGATIVE_SLOPES = {"relu": 0.0, "leaky_relu": 2.0**-LEAK_SHIFT}
 # For each readable format, the metadata that it implies.
 _FORMATS = {
     "coframe world model 1": {"activation": "relu", "camera_count": "1"},
@@ -28,10 +26,42 @@ _FORMATS = {
 }
 
 
-def _apply_weight(values: Int16Array | Float32Array, weight: Float32Array) -> Float32Array:
-    """Return `values @ weight.T` as one matrix product over all leading axes, in the precision of `weight`."""
-    products = np.asarray(values, weight.dtype).reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
-    return products.reshape(*values.shape[:-1], len(weight))
+class _NumpyBackend:
+    def __init__(self, tensors: Mapping[str, Float32Array]) -> None:
+        self._tensors = tensors
+        self._weights = {
+            name: tensor.reshape(len(tensor), -1).astype(np.float64)
+            for name, tensor in tensors.items()
+            if name.endswith(".weight")
+        }
+
+    def get_tensor(self, name: str) -> Float32Array:
+        return self._tensors[name]
+
+    def apply_weight(self, values: NDArray[Any], name: str) -> NDArray[Any]:
+        """One matrix product over all leading axes is faster than one for each."""
+        weight = self._weights[name]
+        products: NDArray[Any] = np.asarray(values, np.float64).reshape(-1, values.shape[-1]) @ weight.T
+        return products.reshape(*values.shape[:-1], len(weight))
+
+    def mask_columns(self, values: NDArray[Any], name: str) -> NDArray[Any]:
+        return np.where(self._tensors[name] == 0, 0, values)
+
+    def round_down(self, values: NDArray[Any]) -> Float32Array:
+        return np.asarray(np.floor(values), np.float32)
+
+    def round_to_even(self, values: NDArray[Any]) -> NDArray[Any]:
+        return np.asarray(np.rint(values))
+
+    def clip_values(self, values: NDArray[Any], limit: float) -> NDArray[Any]:
+        return np.asarray(values.clip(-limit, limit))
+
+    def compute_maximum(self, first: NDArray[Any], second: NDArray[Any]) -> NDArray[Any]:
+        return np.asarray(np.maximum(first, second))
+
+    def join_columns(self, parts: Sequence[NDArray[Any]]) -> NDArray[Any]:
+        shape = _broadcast_axes("latents and actions", *(part.shape[:-1] for part in parts))
+        return np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in parts], -1)
 
 
 def _convert_array(name: str, values: ArrayLike, dtype: type[np.generic] | None = None) -> NDArray[Any]:
@@ -60,10 +90,6 @@ def _broadcast_cameras(frames: CameraFrames) -> list[NDArray[np.uint8]]:
     return [np.broadcast_to(camera, shape + camera.shape[-3:]) if camera.ndim >= 3 else camera for camera in cameras]
 
 
-def _count_layers(tensors: Mapping[str, Float32Array], part: Part) -> int:
-    return sum(name.startswith(part) and name.endswith(".bias") for name in tensors)
-
-
 def _convert_latents(latents: ArrayLike, width: int) -> Float32Array:
     values = _convert_array("latents", latents, np.float32)
     check_shape("latents", values, (*values.shape[:-1], width))
@@ -75,14 +101,10 @@ class WorldModel:
 
     def __init__(self, tensors: Mapping[str, Float32Array], metadata: Mapping[str, str]) -> None:
         self.tensors, self.metadata = tensors, metadata
-        self._latent_width = len(tensors[f"encoder.{_count_layers(tensors, 'encoder') - 1}.bias"])
+        self._latent_width = len(tensors[f"encoder.{count_layers(tensors, 'encoder') - 1}.bias"])
         has_encoder = "stem.encoder.model" in tensors
         self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
-        # Rounding errors grow with the depth and the weights, so only the integer model's own rounding keeps the
-        # tolerance of docs/model.md. That needs exact sums, and so float64.
-        self._weights: dict[str, Any] = {
-            name: tensor.astype(np.float64) for name, tensor in tensors.items() if name.endswith(".weight")
-        }
+        self._arithmetic = ExportArithmetic(_NumpyBackend(tensors), tensors, metadata["activation"])
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "WorldModel":
@@ -119,18 +141,16 @@ class WorldModel:
 
     def compute_features(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map the arguments of `encode_frames` to the stem's features [..., feature]."""
-        weight, frames = self._weights["stem.frame.weight"], _broadcast_cameras(frames)
+        weight, frames = self.tensors["stem.frame.weight"], _broadcast_cameras(frames)
         if self._encoder is None:
             pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
         else:
             pixels = self._encoder.compute_levels(frames)
-        features = _apply_weight(pixels, weight) + self.tensors["stem.frame.bias"]
         state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else _convert_array("states", states)
         check_shape("states", state_values, (*state_values.shape[:-1], self.state_width))
         _broadcast_axes("frames and states", pixels.shape[:-1], state_values.shape[:-1])
-        if self.state_width:
-            features = features + self._project_vectors("state", state_values)
-        return self._round_values(features, _FEATURE_LIMIT)
+        checked_states = self._check_vectors("state", state_values) if self.state_width else None
+        return np.asarray(self._arithmetic.compute_features(pixels, checked_states))
 
     def center_on_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> "WorldModel":
         """Return the model for the scene of these frames, which should be a few hundred from different moments.
@@ -142,8 +162,8 @@ class WorldModel:
             raise ShapeError(f"frames give features of shape {features.shape}, expected at least 1 frame")
         if MEAN_TENSOR_NAME not in self.tensors:
             return self
-        mean = self._round_values(
-            features.reshape(-1, features.shape[-1]).mean(axis=0, dtype=np.float64), _FEATURE_LIMIT
+        mean = self._arithmetic.round_values(
+            features.reshape(-1, features.shape[-1]).mean(axis=0, dtype=np.float64), FEATURE_LIMIT
         )
         is_image = self.tensors["stem.frame.weight"].any(axis=(1, 2, 3))
         offset = np.where(is_image, self.tensors[MEAN_TENSOR_NAME] - mean, 0)
@@ -169,12 +189,8 @@ class WorldModel:
     def predict_step(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Map [..., latent] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
         current = _convert_latents(latents, self._latent_width)
-        features = self._project_vectors("action", _convert_array("actions", actions))
-        features = self._round_values(features, _FEATURE_LIMIT)
-        shape = _broadcast_axes("latents and actions", current.shape[:-1], features.shape[:-1])
-        inputs = np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in (current, features)], -1)
-        increments = self._run_layers("predictor", inputs)
-        return (current + increments).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
+        values = self._check_vectors("action", _convert_array("actions", actions))
+        return np.asarray(self._arithmetic.predict_step(current, values))
 
     def predict_rollout(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Apply actions [..., step, action] in turn. Return the latents [..., step, latent] after each."""
@@ -187,23 +203,12 @@ class WorldModel:
             predictions.append(latents)
         return np.stack(predictions, axis=-2)
 
-    def _project_vectors(self, kind: str, values: NDArray[np.number]) -> Float32Array:
-        center, scale = (self.tensors[f"stem.{kind}.{name}"] for name in ("center", "scale"))
-        check_shape(f"{kind}s", values, (*values.shape[:-1], len(center)))
-        values = np.where(scale == 0, 0, values)  # A column that the pool does not use may be NaN or infinite.
-        return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), self._weights[f"stem.{kind}.weight"])
-
-    def _round_values(self, values: Float32Array, limit: float) -> Float32Array:
-        rounded: Float32Array = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
-        return rounded.clip(-limit, limit)
+    def _check_vectors(self, kind: str, values: NDArray[np.number]) -> NDArray[np.float64]:
+        scale = self.tensors[f"stem.{kind}.scale"]
+        check_shape(f"{kind}s", values, (*values.shape[:-1], len(scale)))
+        if not np.isfinite(values[..., scale != 0]).all():
+            raise ShapeError(f"{kind}s contain NaN or infinity, expected finite values")
+        return values.astype(np.float64)
 
     def _run_layers(self, part: Part, values: Float32Array) -> Float32Array:
-        if not (layer_count := _count_layers(self.tensors, part)):
-            raise CoframeError(f"the model has no {part}, expected the tensor '{part}.0.bias'")
-        for position in range(layer_count):
-            if position:
-                leak = _NEGATIVE_SLOPES[self.metadata["activation"]] * values
-                values = np.maximum(values, np.floor(leak * BIAS_INPUT) / BIAS_INPUT)
-            values = _apply_weight(values, self._weights[f"{part}.{position}.weight"])
-            values = self._round_values(values + self.tensors[f"{part}.{position}.bias"], _ACTIVATION_LIMIT)
-        return values
+        return np.asarray(self._arithmetic.run_layers(part, values))

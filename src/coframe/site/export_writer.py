@@ -2,19 +2,17 @@
 
 import asyncio
 import glob
-import json
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.model.formats import Int32Array
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.export_files import write_export
 from coframe.site.input_layout import InputLayout
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
 from coframe.site.site_model import load_input_transform
-from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, write_output_file
 
 
 class ExportedRevision(NamedTuple):
@@ -31,18 +29,6 @@ def remove_partial_exports(settings: SiteSettings) -> None:
         target = path.resolve()
         for temporary_path in target.parent.glob(f".{glob.escape(target.name)}.{'[0-9a-f]' * 16}.tmp"):
             temporary_path.unlink(missing_ok=True)
-
-
-def _split_export(content: bytes) -> tuple[object, bytes]:
-    """Return the header and the tensors' bytes. The order of a safetensors header's metadata differs between writes."""
-    end = 8 + int.from_bytes(content[:8], "little")
-    return json.loads(content[8:end]), content[end:]
-
-
-def _has_same_export(path: Path, content: bytes) -> bool:
-    with suppress(OSError, ValueError):
-        return path.is_file() and _split_export(path.read_bytes()) == _split_export(content)
-    return False
 
 
 class ExportWriter:
@@ -65,6 +51,5 @@ class ExportWriter:
         if inputs != self._written_inputs:
             export = build_site_export(directory, settings, config, assets, weights, layout, transform, metadata)
             # A controller may reload the file whenever it changes, so a restart does not replace an equal one.
-            if self._written_inputs is not None or not _has_same_export(path, export.content):
-                write_output_file(path, export.content, MODEL_EXPORT_SIGNATURE)
+            write_export(path, export.content, 0o666, keeps_equal_file=self._written_inputs is None)
             self._written_inputs = inputs

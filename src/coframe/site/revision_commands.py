@@ -25,13 +25,13 @@ from coframe.protocol.rounds import Revision
 from coframe.site.clip_scores import measure_clips
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
+from coframe.site.export_files import check_export_packages, write_export
 from coframe.site.input_transform import InputTransform, is_centered, load_frame_offset
 from coframe.site.manifest import read_manifest
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME, keep_action_positions, open_other_logs
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import EVALUATION_SEED, SiteModel, load_action_map
-from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 logger = structlog.get_logger()
 
@@ -165,6 +165,7 @@ async def write_tuned_revision(
     is_other_data: bool = False,
 ) -> TuningResult:
     """Raises ``LogError`` if the site has too few episodes to hold some out."""
+    check_export_packages(path)
     cache, pool_id = PoolCache(), pool.credentials.identity.pool_id
     config = await cache.get_revision_config(pool, revision)
     assets = await cache.get_assets(pool, config.assets)
@@ -180,7 +181,7 @@ async def write_tuned_revision(
             source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
         tuned = model.fine_tune()
     content = model.encode_export(pool_id, hash_message(revision), tuned)
-    write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    write_export(path, content)
     return TuningResult(
         path,
         pool_id,

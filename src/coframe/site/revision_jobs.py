@@ -16,8 +16,8 @@ from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport
 from coframe.protocol.site_errors import assess_scores
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
+from coframe.site.export_files import write_export
 from coframe.site.site_model import SiteModel
-from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 REPORT_TIMEOUT_S = 10.0  # The next report repeats the scores of one that failed.
 
@@ -97,5 +97,5 @@ def _export_tuned(model: SiteModel, pool_id: str, revision_hash: str, path: Path
     model.on_step()
     tuned = model.fine_tune()
     content = model.encode_export(pool_id, revision_hash, tuned)
-    write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    write_export(path, content)
     logger.info("tuned export written", revision=model.revision, ratio=round(tuned.tuned_ratio, 3))

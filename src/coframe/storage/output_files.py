@@ -9,8 +9,8 @@ from coframe.protocol.errors import CoframeError
 from coframe.storage.files import write_file_atomically
 
 SIGNATURE_SEARCH_SIZE = 1 << 20
-# The length of a safetensors header, and that header up to the format's name.
-MODEL_EXPORT_SIGNATURE = re.compile(rb'.{4}\0{4}\{.*"coframe_format":"coframe world model', re.DOTALL)
+# The length of a safetensors header and that header up to the format's name, or an ONNX file's first two fields.
+MODEL_EXPORT_SIGNATURE = re.compile(rb'(.{4}\0{4}\{.*"coframe_format":"|\x08.\x12.)coframe world model', re.DOTALL)
 MODEL_EXPORT_MODE = 0o644
 
 Signature = bytes | re.Pattern[bytes]

@@ -163,13 +163,13 @@ _DATA_PREVIEW_COMMAND = LazyCommand(
 _MODEL_EXPORT_COMMAND = LazyCommand(
     "export",
     "model:export_revision",
-    "Write a verified revision, with the pool's stem, as float32 safetensors.",
+    "Write a verified revision, with the pool's stem, as float32 safetensors or as ONNX.",
     Argument(
         ["output_path"],
         metavar="[OUTPUT]",
         type=FILE,
         default="model.safetensors",
-        help="By default, model.safetensors.",
+        help="By default, model.safetensors. The suffix .onnx selects ONNX.",
     ),
     _LIVE_POOL_OPTION,
     Option(["--bundle", "bundle_directory"], type=DIRECTORY, help="Read this bundle instead."),
@@ -180,11 +180,18 @@ _MODEL_EXPORT_COMMAND = LazyCommand(
 _MODEL_ENCODER_COMMAND = LazyCommand(
     "encoder",
     "encoder:write_encoder",
-    "Convert a pretrained ResNet to an ONNX file for `pool init --encoder`.",
+    "Convert a pretrained vision model to an ONNX file for `pool init --encoder`.",
     Argument(["output_path"], metavar="OUTPUT", type=FILE, help="The ONNX file to write."),
-    Option(["--model"], default="timm/resnet18.a1_in1k", help="A ResNet of timm on Hugging Face, or its directory."),
     Option(
-        ["--stages", "stage_count"], type=click.IntRange(1, 4), default=3, help="Later stages locate objects worse."
+        ["--model"],
+        default="timm/resnet18.a1_in1k",
+        help="A ResNet of timm, or a DINOv2 model such as facebook/dinov2-small: its Hugging Face name or directory.",
+    ),
+    Option(
+        ["--stages", "stage_count"],
+        type=click.IntRange(1, 4),
+        show_default="3 of a ResNet, 4 of DINOv2",
+        help="The quarters of the model to keep.",
     ),
     JSON_OPTION,
 )
