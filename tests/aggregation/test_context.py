@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.aggregation.context import DecodingCache
 from coframe.aggregation.gates import compute_weight
 from coframe.aggregation.payload import build_payload, get_delta_offset, get_probe_embeddings, parse_payload
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
@@ -86,8 +87,10 @@ def test_gates_before_the_audit_give_the_same_verdict_and_sum(context, submissio
     for data, transcript in [(payload, answers), (payload[:-1], answers), (forged, answers), (payload, answers[::-1])]:
         whole_sum, early_sum = context.create_partial_sum(), context.create_partial_sum()
         expected = context.evaluate_submission(commitment, data, transcript, whole_sum)
-        gate_verdict = context.evaluate_gates(commitment, data, early_sum)
+        gate_verdict = context.evaluate_gates(commitment, data, early_sum, 1, cache := DecodingCache())
         assert context.evaluate_submission(commitment, data, transcript, early_sum, 1, gate_verdict) == expected
+        undecoded = b"" if cache.entry else data
+        assert context.evaluate_submission(commitment, undecoded, transcript, None, 1, gate_verdict, cache) == expected
         if expected.refusal and not gate_verdict.refusal:
             context.add_delta(commitment, data, gate_verdict.measurements, early_sum, sign=-1)
         assert early_sum.export_stripe(stripe) == whole_sum.export_stripe(stripe)

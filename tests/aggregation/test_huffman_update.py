@@ -4,10 +4,18 @@ import numpy as np
 import pytest
 
 from coframe.aggregation.huffman_update import GROUP_LENGTH, HuffmanCodec
-from coframe.aggregation.partial_sum import split_stripes
+from coframe.aggregation.partial_sum import (
+    Contribution,
+    PartialSum,
+    Stripe,
+    add_contribution,
+    add_update,
+    split_stripes,
+)
 from coframe.aggregation.update import CHUNK_LENGTH, OuterStep
 from coframe.formats.version2.block_update import BlockCodec
 from coframe.model.formats import MASTER_LIMIT
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.site.weights import UpdateStream
@@ -54,6 +62,24 @@ def test_update_is_independent_of_the_stripes(stripe_count):
     stripes = split_stripes(COUNT, stripe_count, CODEC.stripe_multiple)
     parts = [CODEC.encode_part(sums[start:end], base[start:end], STEP) for start, end in stripes]
     assert b"".join(parts) == CODEC.encode_part(sums, base, STEP)
+
+
+@pytest.mark.parametrize(("factor", "shift", "sign"), [(12345, 20, 1), (1 << 24, 10, -1), (0, 30, 1)])
+def test_coded_update_adds_the_contribution_of_its_values(factor, shift, sign):
+    update = CODEC.encode_part(draw_values(1, 3000), ZEROS, STEP)
+    contribution = Contribution([DeltaLayer(CODEC.apply_update(ZEROS, update))], factor, shift, 77, sign)
+    expected, actual, parts = PartialSum(COUNT), PartialSum(COUNT), CODEC.split_update(update, COUNT, 2 * CHUNK_LENGTH)
+    checksum = add_contribution(contribution, expected)
+    assert add_update(contribution, parts, actual, 2) == add_update(contribution, parts, None, 1) == checksum
+    assert np.array_equal(actual.get_sums(Stripe(0, COUNT)), expected.get_sums(Stripe(0, COUNT)))
+    with pytest.raises(IntegrityError, match="no valid chunks"):
+        add_update(contribution, [parts[0]._replace(chunks=parts[0].chunks[:-1])], actual, 1)
+
+
+def test_gathered_values_are_those_of_the_applied_update():
+    update = CODEC.encode_part(draw_values(1, 3000), ZEROS, STEP)
+    indices = np.array([0, 5, 5, CHUNK_LENGTH - 1, 2 * CHUNK_LENGTH, COUNT - 1])
+    assert np.array_equal(CODEC.gather_values(update, COUNT, indices), CODEC.apply_update(ZEROS, update)[indices])
 
 
 def test_halved_update_has_half_the_steps():

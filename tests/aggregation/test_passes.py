@@ -204,6 +204,13 @@ def test_validation_errors_match_numpy_at_the_extremes(row_count: int) -> None:
         compute_errors((values[0, :0], blocks[1]), blocks[2:])
 
 
+def test_bilinear_form_wraps_modulo_64_bits():
+    generator = np.random.default_rng(1)
+    sums = generator.integers(-(2**31), 2**31, (5, 256), np.int32)
+    rows, columns = (generator.integers(-(2**63), 2**63, count) for count in sums.shape)
+    assert _native.compute_bilinear_form(rows, sums, columns) == int(rows @ (sums @ columns)) % 2**64
+
+
 def test_keyed_checksum_is_linear_and_detects_errors_that_cancel_modulo_32_bits():
     stripe, key = Stripe(0, COUNT), bytes(32)
     parts = [create_sum(generate_values(seed, 1000)) for seed in (1, 2)]

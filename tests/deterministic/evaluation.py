@@ -88,6 +88,7 @@ class SimulatedContext:
         partial_sum: SimulatedSum | None,
         _thread_count: int,
         gate_verdict: Verdict | None,
+        _cache: object = None,
     ) -> Verdict:
         self._world.record_event("delta_evaluated", round=commitment.round_number, site=commitment.participant)
         self._inject_error(payload)
@@ -99,7 +100,7 @@ class SimulatedContext:
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)
 
     def evaluate_gates(
-        self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None, thread_count: int
+        self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None, *_: object
     ) -> Verdict:
         self._inject_error(payload)
         return self._run_gates(commitment, payload, partial_sum)
@@ -122,7 +123,13 @@ class SimulatedContext:
         return Verdict(None, measurements)
 
     def add_delta(
-        self, commitment: Commitment, payload: bytes, expected: Measurements, partial_sum: SimulatedSum, sign=1
+        self,
+        commitment: Commitment,
+        payload: bytes,
+        expected: Measurements,
+        partial_sum: SimulatedSum,
+        sign=1,
+        *_: object,
     ):
         self._world.record_event("delta_restored" if sign > 0 else "delta_removed", site=commitment.participant)
         self._add_payload(commitment, payload, partial_sum, sign)

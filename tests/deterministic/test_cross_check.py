@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.timing import FAILOVER_S, SLOW_NODE_EXPIRY_S
+from coframe.node.rounds import evaluator
 from coframe.node.rounds.cross_check import CrossCheck, compute_verdict_digest
+from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.gate_config import Measurements
@@ -202,6 +204,22 @@ def test_only_the_last_deltas_are_gated_before_their_answers(monkeypatch):
     report, trace, violation = run_regions(0, "abc", training_s=60)
     require_right_round(report, violation)
     assert gated_sites == [[event.fields["site"] for event in trace if event.name == "slot_saved"][-1]] * 2
+
+
+def test_deltas_that_wait_for_their_audit_stay_within_the_memory_limit(monkeypatch):
+    evaluate_gates, held_counts = Evaluator._evaluate_gates, []
+
+    async def record_count(self, participant):
+        await evaluate_gates(self, participant)
+        held_counts.append(len(self._gated))
+
+    monkeypatch.setattr(Evaluator, "_evaluate_gates", record_count)
+    for max_bytes, is_limited in ((1 << 30, False), (1, True)):
+        monkeypatch.setattr(evaluator, "MAX_GATED_BYTES", max_bytes)
+        held_counts.clear()
+        report, _, violation = run_regions(0, "abc", training_s=0.001)
+        require_right_round(report, violation)
+        assert (max(held_counts) == 1) == is_limited
 
 
 def test_node_whose_inputs_have_changed_restarts_once_its_verdict_is_contradicted(monkeypatch):

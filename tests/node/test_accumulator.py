@@ -3,6 +3,7 @@
 import asyncio
 import os
 from threading import Event
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -29,6 +30,8 @@ SHARE = [Submission(build_slot("site").commitment, (), Verdict(None, Measurement
 class Stages:
     """The blob store, the round's context and the partial sum. An addition waits for both events."""
 
+    parameter_count = 1
+
     def __init__(self):
         self.may_read, self.may_add = asyncio.Event(), Event()
         self.is_reading, self.is_adding, self.added_count = asyncio.Event(), Event(), 0
@@ -42,20 +45,20 @@ class Stages:
             raise UnavailableError("the payload is lost")
         return PAYLOAD
 
-    def evaluate_gates(self, _commitment, _payload, partial_sum, thread_count):
+    def evaluate_gates(self, _commitment, _payload, partial_sum, *_):
         self.added_count += partial_sum is not None
         return SHARE[0].verdict
 
     def verify_verdict_inputs(self):
         """The inputs of this context cannot change."""
 
-    def evaluate_submission(self, commitment, payload, _answers, partial_sum, thread_count, gate_verdict):
+    def evaluate_submission(self, commitment, payload, _answers, partial_sum, thread_count, gate_verdict, _cache):
         return gate_verdict or self.evaluate_gates(commitment, payload, partial_sum, thread_count)
 
     def clear(self):
         self.added_count = 0
 
-    def add_delta(self, *_, sign):
+    def add_delta(self, _commitment, _payload, _measurements, _partial_sum, sign, _thread_count):
         self.is_adding.set()
         self.may_add.wait(60)
         self.added_count += sign
@@ -123,6 +126,12 @@ async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():
         await stages.accumulator.complete_sum([])
     await stages.accumulator.complete_sum([])
     assert stages.added_count == 0
+
+
+@pytest.mark.parametrize(("parameter_count", "expected_count"), [(20_000_000, 8), (300_000_000, 2), (10**10, 1)])
+def test_memory_limits_the_evaluations_of_a_large_model(parameter_count, expected_count):
+    partial_sum = SimpleNamespace(parameter_count=parameter_count)
+    assert Accumulator(None, partial_sum, None, SumThreads(8, 8), lambda: True).evaluation_count == expected_count
 
 
 def test_only_evaluations_run_at_a_lower_priority():

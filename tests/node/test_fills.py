@@ -68,6 +68,13 @@ class Region:
         for task in tasks:
             task.cancel()
 
+    async def wait_for_additions(self) -> None:
+        """Return once the first node has handled the verdicts so far."""
+        for _ in range(4):  # The notification passes through several callbacks.
+            await asyncio.sleep(0)
+        async with self.nodes[0]._lock:
+            await asyncio.sleep(0)
+
     async def check_sealed_fills(self) -> None:
         context, stripe = self.context, Stripe(0, len(self.context.base_weights))
         sums, checksum = await self.sum_sealed_fills()
@@ -113,8 +120,8 @@ async def test_error_that_one_node_repeats_in_every_fill_changes_the_checksum(fe
     region = Region(federation, (0, 1), region_count=1)
     context = region.context
 
-    def add_wrong_term(term, content, fills):
-        return context.add_fill_term(FillTerm(term.blob, term.factor // 2), content, fills)
+    def add_wrong_term(term, content, fills, thread_count):
+        return context.add_fill_term(FillTerm(term.blob, term.factor // 2), content, fills, thread_count)
 
     region.nodes[faulty_index]._context = faulty_context = copy.copy(context)
     faulty_context.add_fill_term = add_wrong_term
@@ -123,12 +130,22 @@ async def test_error_that_one_node_repeats_in_every_fill_changes_the_checksum(fe
     assert checksum != _native.compute_checksum(sums, 0, context._checksum_key)
 
 
+async def test_fills_are_added_before_the_seal_although_the_first_verdict_limits_them(federation):
+    region = Region(federation, (0,))
+    *sites, last_site = region.sites
+    async with region.add_expected_terms(is_late=False):
+        for index, site in enumerate(sites):
+            region.decide_slots({site: FULL_WEIGHT // 8 << index if index < 2 else FULL_WEIGHT})
+            await region.wait_for_additions()
+        assert region.payload_reads.qsize() == 2
+        region.decide_slots({last_site: FULL_WEIGHT})
+    assert region.payload_reads.qsize() == 2
+
+
 async def test_fills_whose_factors_change_with_each_verdict_are_not_added_repeatedly(federation):
     region = Region(federation, (0,))
     async with region.add_expected_terms(is_late=False):
         for index, site in enumerate(region.sites):
             region.decide_slots({site: 8 + 8 * index})  # The fills exceed the total weight, which limits them.
-            await asyncio.sleep(0)
-            async with region.nodes[0]._lock:  # Any addition for this verdict has ended.
-                await asyncio.sleep(0)
+            await region.wait_for_additions()
     assert region.payload_reads.qsize() <= SITE_COUNT + 1

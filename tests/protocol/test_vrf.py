@@ -35,7 +35,7 @@ POINT_OF_ORDER_2 = (2**255 - 20).to_bytes(32, "little")
 def test_vector_of_the_rfc(vector):
     secret_key, public_key, message, proof, output = map(bytes.fromhex, vector)
     assert (vrf.derive_public_key(secret_key), vrf.create_proof(secret_key, message)) == (public_key, proof)
-    assert vrf.verify_proof(public_key, message, proof) == output
+    assert vrf.verify_proof(public_key, message, proof) == vrf.derive_output(secret_key, message) == output
 
 
 def test_every_changed_bit_is_refused():

@@ -34,6 +34,17 @@ def add_contribution(
 ) -> int:
     """Return the checksum of ``delta * factor / 2**shift``, clamped. Add it to ``sums`` unless empty."""
 
+def add_chunks(
+    sums: _Values, chunks: Bytes, count: int, offset: int, factor: int, shift: int, key: int, sign: int, /
+) -> int:
+    """As ``add_contribution``, for the chunks of ``count`` weights of an update. Return -1 if they are malformed."""
+
+def compute_bilinear_form(row_factors: NDArray[np.int64], sums: _Values, column_factors: NDArray[np.int64], /) -> int:
+    """Return ``row_factors @ sums @ column_factors`` modulo 2**64, where ``sums`` has a row for each block."""
+
+def sum_squares(values: NDArray[np.int64], /) -> int:
+    """Exact for a sum below 2**127."""
+
 def compute_checksum(values: _Values, offset: int, key: int, /) -> int: ...
 def pack_sums(sums: _Values, output: Bytes, /) -> int:
     """Return the number of bytes written."""

@@ -1,6 +1,7 @@
 """The revision function. Nodes, replay and calibration all call it, and it depends only on its arguments."""
 
 from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import Literal, NamedTuple, Protocol, TypeVar, cast
 
@@ -16,7 +17,7 @@ from coframe.aggregation.gates import check_frame, compute_reputation
 from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
 from coframe.aggregation.interfaces import AppliedRevision, DeltaGates, GatedDelta, References, RevisionCheck
 from coframe.aggregation.interfaces import FinishedRevision as FinishedRevision
-from coframe.aggregation.networks import DeltaLayers
+from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
     MAX_CONTRIBUTION_COUNT,
@@ -26,7 +27,7 @@ from coframe.aggregation.partial_sum import (
     add_contribution,
     add_contribution_part,
     add_packed_sums,
-    add_segment,
+    add_update,
     split_export,
     split_stripes,
 )
@@ -43,7 +44,7 @@ from coframe.aggregation.shares import (
     update_shares,
 )
 from coframe.aggregation.site_votes import count_votes
-from coframe.aggregation.threads import Segment, map_in_threads, split_segments
+from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.aggregation.weight_cap import cap_weights
 from coframe.audit.scheme import AuditScheme
@@ -88,6 +89,13 @@ class ResultInputs(NamedTuple):
     best_weights: NDArray[np.int32]  # Not retained.
     withheld: Episodes | None = None  # The content of ``config.withheld``.
     previous_update: Bytes | None = None  # The content of ``record.previous_update``.
+
+
+@dataclass
+class DecodingCache:
+    """Lets ``evaluate_submission`` reuse what ``evaluate_gates`` has decoded from the same payload."""
+
+    entry: tuple[Payload, Layers] | None = None  # With the base weights in the payload's frame.
 
 
 def _list_measurements(accepted: Sequence[Decided]) -> list[Measurements]:
@@ -170,6 +178,7 @@ class RoundContext:
         partial_sum: PartialSum | None,
         thread_count: int = 1,
         gate_verdict: Verdict | None = None,
+        cache: DecodingCache | None = None,
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
@@ -186,8 +195,7 @@ class RoundContext:
 
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
-            parsed = self._parse_payload(payload)
-            start_layers = self._gates.compute_start_layers(parsed)
+            parsed, start_layers = self._decode_payload(payload, thread_count, cache)
             if gate_verdict is not None:
                 audit_delta()
                 return gate_verdict
@@ -210,13 +218,18 @@ class RoundContext:
         )
 
     def evaluate_gates(
-        self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum | None, thread_count: int = 1
+        self,
+        commitment: Commitment,
+        payload: Bytes,
+        partial_sum: PartialSum | None,
+        thread_count: int = 1,
+        cache: DecodingCache | None = None,
     ) -> Verdict:
         """Return the verdict that a passed audit would give. If the audit fails, the caller must remove the delta."""
         delta_id = bytes.fromhex(hash_message(commitment))
         try:
             return self.evaluate_without_audit(
-                payload, partial_sum, delta_id, commitment.participant, thread_count, commitment.approves_base
+                payload, partial_sum, delta_id, commitment.participant, thread_count, commitment.approves_base, cache
             )
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
@@ -229,10 +242,11 @@ class RoundContext:
         participant: str = "",
         thread_count: int = 1,
         approves_base: bool | UnsetType = UNSET,
+        cache: DecodingCache | None = None,
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
-        parsed, thread_count = self._parse_payload(payload), self._limit_thread_count(thread_count)
-        start_layers = self._gates.compute_start_layers(parsed)
+        thread_count = self._limit_thread_count(thread_count)
+        parsed, start_layers = self._decode_payload(payload, thread_count, cache)
         try:
             gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
         except RefusalError as error:
@@ -246,9 +260,11 @@ class RoundContext:
         measurements: Measurements,
         partial_sum: PartialSum,
         sign: Literal[1, -1] = 1,
+        thread_count: int = 1,
     ) -> None:
         """Add an accepted delta to ``partial_sum`` without audit or gates, or remove it if ``sign`` is -1."""
-        self._add_payload(f"the delta of {commitment.participant}", payload, measurements, partial_sum, sign)
+        subject, thread_count = f"the delta of {commitment.participant}", self._limit_thread_count(thread_count)
+        self._add_payload(subject, payload, measurements, partial_sum, sign, thread_count)
 
     def create_partial_sum(self, recycled: PartialSum | None = None) -> PartialSum:
         """Return an empty sum. It reuses the memory of ``recycled``, which no other thread may still use."""
@@ -269,23 +285,23 @@ class RoundContext:
         """Return what keeps the sites' shares steady, without the references of ``omitted_sites``."""
         return list_fill_terms(self.config.gates, self.record, self._compute_fill_weights(accepted, omitted_sites))
 
-    def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None) -> int:
+    def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None, thread_count: int = 1) -> int:
         """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition."""
-        segments: Iterable[Segment]
-        if term.blob.kind is BlobKind.SUBMISSION:
-            segments = split_segments(self._align_payload(content))
-        elif term.blob == self.record.base_weights:
-            segments = split_segments([DeltaLayer(np.frombuffer(content, "<i4"))])
-        else:
-            chunks = self.rules.update_codec.decode_chunks(content, len(self.base_weights))
-            segments = (Segment(0, start, DeltaLayer(values)) for start, values in chunks)
+        thread_count = self._limit_thread_count(thread_count)
         excess_bits = max(0, abs(term.factor).bit_length() - FACTOR_BITS)
         factor, shift = (
             abs(term.factor) >> excess_bits,
             FACTOR_BITS + self.config.gates.contribution_shift - excess_bits,
         )
         contribution = Contribution((), factor, max(0, shift), self._checksum_key, -1 if term.factor < 0 else 1)
-        return sum(add_segment(contribution, fills, segment) for segment in segments) % CHECKSUM_MODULUS
+        if term.blob.kind is BlobKind.SUBMISSION:
+            layers = self._align_payload(content, thread_count)
+        elif term.blob == self.record.base_weights:
+            layers = [DeltaLayer(np.frombuffer(content, "<i4"))]
+        else:
+            parts = self.rules.update_codec.split_update(content, len(self.base_weights), SEGMENT_LENGTH)
+            return add_update(contribution, parts, fills, thread_count)
+        return add_contribution(contribution._replace(layers=layers), fills, thread_count)
 
     def combine_stripe(
         self,
@@ -378,12 +394,18 @@ class RoundContext:
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the round's final update and result. This never writes to ``finished.weights``."""
+        updates: list[Bytes] = []
+        weights = np.empty_like(finished.weights)  # All candidates share it. Its pages are untouched until then.
 
         def finish_update(halved: Bytes) -> FinishedRevision:
-            return self.validate_revision(self._apply_update(halved, np.empty_like(finished.weights)), accepted)
+            updates.append(halved)
+            return self.validate_revision(self._apply_update(halved, weights), accepted)
 
         halve_update = self.rules.update_codec.halve_update
-        return self._get_result_check().halve_harmful_update(update, finished, halve_update, finish_update)
+        update, finished = self._get_result_check().halve_harmful_update(update, finished, halve_update, finish_update)
+        if finished.weights is weights and update is not updates[-1]:
+            self._apply_update(update, weights)
+        return update, finished
 
     def review_shares(
         self,
@@ -422,8 +444,14 @@ class RoundContext:
         limits |= dict.fromkeys(omitted_sites, 0)
         return compute_fill_weights(shares, self.record.round_number, limits, weights, self._sum_weights(accepted))
 
-    def _parse_payload(self, payload: Bytes) -> Payload:
-        return self.rules.parse_payload(self.config.model, payload, self.config.recipe)
+    def _decode_payload(
+        self, payload: Bytes, thread_count: int, cache: DecodingCache | None = None
+    ) -> tuple[Payload, Layers]:
+        cache = cache or DecodingCache()
+        if cache.entry is None:
+            parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe, thread_count)
+            cache.entry = parsed, self._gates.compute_start_layers(parsed)
+        return cache.entry
 
     def _cap_weights(self, accepted: Sequence[Decided]) -> list[int]:
         return cap_weights(_list_measurements(accepted), self.record.quorum, self.rules.compute_weight_cap)
@@ -449,16 +477,21 @@ class RoundContext:
         pairs = map_in_threads(correct_delta, range(len(capped)), self._limit_thread_count(_PUBLICATION_THREAD_COUNT))
         return [correction for pair in pairs for correction in pair]
 
-    def _align_payload(self, payload: Bytes) -> DeltaLayers:
-        parsed = self._parse_payload(payload)
-        return self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))[1]
+    def _align_payload(self, payload: Bytes, thread_count: int = 1) -> DeltaLayers:
+        return self._gates.align_delta(*self._decode_payload(payload, thread_count))[1]
 
     def _add_payload(
-        self, subject: str, payload: Bytes, measurements: Measurements, partial_sum: PartialSum | None, sign: int
+        self,
+        subject: str,
+        payload: Bytes,
+        measurements: Measurements,
+        partial_sum: PartialSum | None,
+        sign: int,
+        thread_count: int = 1,
     ) -> DeltaLayers:
         """Return the aligned delta. Raises ``IntegrityError`` unless it has the checksum in ``measurements``."""
-        layers = self._align_payload(payload)
-        checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
+        layers = self._align_payload(payload, thread_count)
+        checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum, thread_count)
         if checksum != measurements.checksum:
             raise IntegrityError(
                 f"{subject} has checksum {checksum}, but its verdict records {measurements.checksum}; the partial sum "

@@ -29,8 +29,6 @@ from coframe.alignment.procrustes import (
     compute_mean_cosine,
     compute_orthogonality_error,
 )
-from coframe.model.layout import split_layers
-from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import (
@@ -134,8 +132,8 @@ class Gates(DeltaGates):
         return GatedDelta(self._apply_history(verdict, layers, participant), layers)
 
     def sketch_update(self, codec: UpdateCodec, update: Bytes) -> bytes:
-        values = codec.apply_update(np.zeros_like(self._base_weights), update)
-        return self._projection.compute_sketch(list(map(DeltaLayer, split_layers(self._model, values))))
+        values = codec.gather_values(update, len(self._base_weights), self._projection.indices)
+        return self._projection.compute_gathered_sketch(values)
 
     def measure_update_effect(self, weights: NDArray[np.int32], thread_count: int) -> UpdateEffect:
         with borrow_network(self._model, thread_count) as network:

@@ -23,16 +23,21 @@ def encode_section(symbols: Symbols) -> bytes:
     return _native.encode_section(np.ascontiguousarray(symbols))
 
 
-def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryview]:
-    """Fill ``symbols`` from the first section of ``data``. Return the symbols with codewords, and the other bytes."""
+def split_section(data: memoryview) -> tuple[memoryview, memoryview]:
+    """Return the first section of ``data``, and the other bytes."""
     if len(data) < (start := _SECTION_HEADER.size):
         raise _create_refusal(f"has {len(data)} bytes, expected at least {start}")
-    lengths, *sizes = _SECTION_HEADER.unpack_from(data)
-    if len(data) < (end := start + sum(sizes)):
+    if len(data) < (end := start + sum(_SECTION_HEADER.unpack_from(data)[1:])):
         raise _create_refusal(f"has {len(data)} bytes, expected {end}")
-    if not _native.decode_section(data[:end], symbols):
+    return data[:end], data[end:]
+
+
+def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryview]:
+    """Fill ``symbols`` from the first section of ``data``. Return the symbols with codewords, and the other bytes."""
+    section, remainder = split_section(data)
+    if not _native.decode_section(section, symbols):
         raise _create_refusal(f"is not a prefix coding of {symbols.size} symbols")
-    return np.flatnonzero(np.frombuffer(lengths, np.uint8)).astype(np.uint8), data[end:]
+    return np.flatnonzero(np.frombuffer(section, np.uint8, SYMBOL_COUNT)).astype(np.uint8), remainder
 
 
 def _create_refusal(detail: str) -> RefusalError:

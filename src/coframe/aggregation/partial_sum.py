@@ -3,7 +3,7 @@
 import struct
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
+from coframe.aggregation.update import UpdatePart
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, derive_bytes
@@ -75,8 +76,8 @@ def _compute_keyed_checksum(parts: Iterable[tuple[Stripe, NDArray[np.int32]]], k
 
     column_factors, checksum = draw_factors(BLOCK_LENGTH), 0
     for part, sums in parts:
-        rows = sums.reshape(-1, BLOCK_LENGTH)
-        checksum += int(draw_factors(len(rows), part.start.to_bytes(8, "little")) @ (rows @ column_factors))
+        row_factors = draw_factors(len(sums) // BLOCK_LENGTH, part.start.to_bytes(8, "little"))
+        checksum += _native.compute_bilinear_form(row_factors, sums, column_factors)
     return checksum % KEYED_CHECKSUM_MODULUS
 
 
@@ -119,10 +120,11 @@ class PartialSum:
         """For the fault ``wrong_sum``. The error is too small for the result's check to notice."""
         self._sums[::BLOCK_LENGTH] += 1 << 8
 
-    def add_segment(self, contribution: Contribution, segment: Segment) -> int:
-        _, offset, delta = segment
-        with self._segment_locks[offset // SEGMENT_LENGTH]:
-            return _native.add_contribution(self._sums[segment.indices], delta, offset, *contribution[1:])
+    @contextmanager
+    def lock_segment(self, indices: slice) -> Iterator[NDArray[np.int32]]:
+        """Lend the sums at ``indices``, which do not cross a multiple of ``SEGMENT_LENGTH``."""
+        with self._segment_locks[indices.start // SEGMENT_LENGTH]:
+            yield self._sums[indices]
 
     def get_sums(self, stripe: Stripe) -> NDArray[np.int32]:
         """Return a view of whole blocks. No addition may be running."""
@@ -138,20 +140,34 @@ class PartialSum:
         return output[:size]
 
 
+def _lock_segment(partial_sum: PartialSum | None, indices: slice) -> AbstractContextManager[NDArray[np.int32]]:
+    return nullcontext(_NO_SUMS) if partial_sum is None else partial_sum.lock_segment(indices)
+
+
 def add_contribution(contribution: Contribution, partial_sum: PartialSum | None, thread_count: int = 1) -> int:
     """Return the checksum of ``contribution``, and add it to ``partial_sum`` in the same pass."""
 
-    segments = split_segments(contribution.layers)
-    return (
-        sum(map_in_threads(partial(add_segment, contribution, partial_sum), segments, thread_count)) % CHECKSUM_MODULUS
-    )
+    def add_segment(segment: Segment) -> int:
+        with _lock_segment(partial_sum, segment.indices) as sums:
+            return _native.add_contribution(sums, segment.delta, segment.offset, *contribution[1:])
+
+    return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
 
 
-def add_segment(contribution: Contribution, partial_sum: PartialSum | None, segment: Segment) -> int:
-    """As ``add_contribution``, with ``segment`` in place of the contribution's layers."""
-    if partial_sum is None:
-        return _native.add_contribution(_NO_SUMS, segment.delta, segment.offset, *contribution[1:])
-    return partial_sum.add_segment(contribution, segment)
+def add_update(
+    contribution: Contribution, parts: Sequence[UpdatePart], partial_sum: PartialSum | None, thread_count: int
+) -> int:
+    """As ``add_contribution``, with a Huffman-coded update in place of the layers. Each of ``parts`` is one segment."""
+
+    def add_part(part: UpdatePart) -> int:
+        start, count = part.indices.start, part.indices.stop - part.indices.start
+        with _lock_segment(partial_sum, part.indices) as sums:
+            checksum = _native.add_chunks(sums, part.chunks, count, start, *contribution[1:])
+        if checksum < 0:
+            raise IntegrityError(f"the update has no valid chunks for {count} weights from index {start}")
+        return checksum
+
+    return sum(map_in_threads(add_part, parts, thread_count)) % CHECKSUM_MODULUS
 
 
 def add_contribution_part(contribution: Contribution, part: Stripe, sums: NDArray[np.int32]) -> None:

@@ -1,15 +1,16 @@
 """The blob that a site uploads: a header, its starting frame, its probe embeddings and its delta."""
 
 import struct
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
-from coframe.aggregation.huffman import decode_section, encode_section
+from coframe.aggregation.huffman import decode_section, encode_section, split_section
 from coframe.aggregation.networks import embed_probes
-from coframe.aggregation.threads import split_segments
+from coframe.aggregation.threads import map_in_threads, split_segments
 from coframe.alignment import Rotation
 from coframe.model.layout import get_layer_offsets, get_parameter_count, split_layers
 from coframe.model.rounding import Codes, DeltaLayer, compute_codes, get_rounding_grid, split_delta
@@ -73,14 +74,16 @@ def get_probe_embeddings(buffer: Bytes) -> NDArray[np.int16]:
     return np.frombuffer(buffer, "<i2", probe_count * len(frame), _HEADER.size + frame.nbytes).reshape(-1, len(frame))
 
 
-def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe, probe_count: int = PROBE_COUNT) -> Payload:
+def parse_payload(
+    model: ModelConfig, buffer: Bytes, recipe: Recipe, probe_count: int = PROBE_COUNT, thread_count: int = 1
+) -> Payload:
     """Raises ``RefusalError`` if the size, the header or the compression of ``buffer`` is wrong."""
     data = np.frombuffer(buffer, np.uint8)
     check_payload_size(model, recipe, len(data), probe_count)
     if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe, probe_count)):
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload header is {header.hex()}, expected {expected.hex()}")
     body = data[get_delta_offset(model, probe_count) :]
-    delta = _decode_codes(model, recipe, body.data) if recipe.has_compact_delta else body.view("<i4")
+    delta = _decode_codes(model, recipe, body.data, thread_count) if recipe.has_compact_delta else body.view("<i4")
     return Payload(get_frame(buffer), get_probe_embeddings(buffer), delta, split_delta(model, recipe, delta))
 
 
@@ -118,13 +121,21 @@ def _round_delta(model: ModelConfig, recipe: Recipe, delta: NDArray[np.int32]) -
     return codes
 
 
-def _decode_codes(model: ModelConfig, recipe: Recipe, data: memoryview) -> NDArray[np.int8]:
+def _decode_codes(model: ModelConfig, recipe: Recipe, data: memoryview, thread_count: int) -> NDArray[np.int8]:
+    """The refusal is that of the first malformed layer, for any ``thread_count``."""
     codes = np.frombuffer(allocate_buffer(get_parameter_count(model)), np.int8)
-    code_limits = get_rounding_grid(model, recipe).code_limits
-    for index, (layer, limit) in enumerate(zip(split_layers(model, codes), code_limits, strict=True)):
-        symbols, data = decode_section(data, layer.view(np.uint8))
-        if (magnitude := np.abs(symbols.view(np.int8), dtype=np.int32).max()) > limit:
+    layers, code_limits, sections = split_layers(model, codes), get_rounding_grid(model, recipe).code_limits, []
+    for _ in layers:
+        sections.append(data)
+        with suppress(RefusalError):  # ``decode_layer`` raises it again, after the earlier layers.
+            _, data = split_section(data)
+
+    def decode_layer(index: int) -> None:
+        symbols, _ = decode_section(sections[index], layers[index].view(np.uint8))
+        if (magnitude := max(map(abs, symbols.view(np.int8).tolist()))) > (limit := code_limits[index]):
             raise RefusalError(Reason.OUT_OF_RANGE, f"a code of layer {index} has magnitude {magnitude}, limit {limit}")
+
+    map_in_threads(decode_layer, range(len(layers)), thread_count)
     if data:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {len(data)} bytes after its last layer, expected 0")
     return codes

@@ -59,8 +59,10 @@ class CombiningRules:
     def check_payload_size(self, model: ModelConfig, recipe: Recipe, size: int) -> None:
         payload.check_payload_size(model, recipe, size, self.get_probe_count(model))
 
-    def parse_payload(self, model: ModelConfig, buffer: Bytes, recipe: Recipe) -> payload.Payload:
-        return payload.parse_payload(model, buffer, recipe, self.get_probe_count(model))
+    def parse_payload(
+        self, model: ModelConfig, buffer: Bytes, recipe: Recipe, thread_count: int = 1
+    ) -> payload.Payload:
+        return payload.parse_payload(model, buffer, recipe, self.get_probe_count(model), thread_count)
 
     def apply_update(self, base_weights: Weights, update: Bytes) -> Weights:
         return self.update_codec.apply_update(base_weights, update)

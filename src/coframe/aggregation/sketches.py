@@ -1,7 +1,6 @@
 """Short random projections of deltas, from which a sealed round estimates their angles without reading a payload."""
 
 import math
-from array import array
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -29,20 +28,20 @@ def _draw_terms(domain: str, seed: bytes, count: int, size: int) -> _Terms:
     return np.sort((draws >> np.uint64(1)).astype(np.int64) % size), 1 - 2 * (draws & np.uint64(1)).astype(np.int64)
 
 
-def _sum_terms(length: int, layers: Sequence[DeltaLayer], terms: Sequence[_Terms]) -> list[int]:
+def _sum_terms(length: int, layers: Sequence[DeltaLayer], terms: Sequence[_Terms]) -> NDArray[np.int64]:
     """Add the terms of all ``layers`` to ``length`` sums in turn."""
     sums, first_term = np.zeros(length, np.int64), 0
     for layer, (indices, factors) in zip(layers, terms, strict=True):
         _native.add_terms(sums, first_term, layer, indices, factors)
         first_term += len(indices)
-    totals: list[int] = sums.tolist()
-    return totals
+    return sums
 
 
-def _normalize_sums(sums: Sequence[int]) -> bytes:
-    norm, scale = max(1, math.isqrt(sum(value * value for value in sums))), SKETCH_RMS * math.isqrt(len(sums))
-    values = [(value * scale + norm // 2) // norm for value in sums]
-    return array("b", [-127 if value < -127 else 127 if value > 127 else value for value in values]).tobytes()
+def _normalize_sums(sums: NDArray[np.int64]) -> bytes:
+    """Each of ``sums`` has 64 terms below 2**38, and so fits int64 after scaling. Only their squares do not."""
+    norm, scale = max(1, math.isqrt(_native.sum_squares(sums))), SKETCH_RMS * math.isqrt(len(sums))
+    values: NDArray[np.int8] = ((sums * scale + norm // 2) // norm).clip(-127, 127).astype(np.int8)
+    return values.tobytes()
 
 
 class SketchProjection:
@@ -51,7 +50,7 @@ class SketchProjection:
     def __init__(self, model: ModelConfig, seed: bytes) -> None:
         offsets = get_layer_offsets(model)
         indices, signs = _draw_terms("sketch", seed, _TERMS_PER_VALUE * SKETCH_LENGTH, offsets[-1])
-        bounds = pairwise(np.searchsorted(indices, offsets))
+        self.indices, self._signs, bounds = indices, signs, pairwise(np.searchsorted(indices, offsets))
         self._terms = [
             (indices[start:end] - offset, signs[start:end])
             for (start, end), offset in zip(bounds, offsets, strict=False)
@@ -59,6 +58,10 @@ class SketchProjection:
 
     def compute_sketch(self, layers: Sequence[DeltaLayer]) -> bytes:
         return _normalize_sums(_sum_terms(SKETCH_LENGTH, layers, self._terms))
+
+    def compute_gathered_sketch(self, values: NDArray[np.int32]) -> bytes:
+        """Return the sketch of the flat array that has ``values`` at ``indices``."""
+        return _normalize_sums((values * self._signs).reshape(-1, SKETCH_LENGTH).sum(axis=0))
 
 
 class EffectProjection:
@@ -77,11 +80,9 @@ class EffectProjection:
         self._base_sums = self._sum_errors(base)
 
     def compute_sketch(self, scores: Scores) -> bytes:
-        return _normalize_sums(
-            [total - base for total, base in zip(self._sum_errors(scores), self._base_sums, strict=True)]
-        )
+        return _normalize_sums(self._sum_errors(scores) - self._base_sums)
 
-    def _sum_errors(self, scores: Scores) -> list[int]:
+    def _sum_errors(self, scores: Scores) -> NDArray[np.int64]:
         layers = [DeltaLayer(np.ascontiguousarray(errors, np.int32)) for errors in scores.errors]
         return _sum_terms(EFFECT_SKETCH_LENGTH, layers, self._terms)
 

@@ -7,8 +7,6 @@ format version.
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +20,7 @@ from coframe.protocol.errors import IntegrityError
 CHUNK_LENGTH = 1 << 17
 CHUNK_PREFIX_SIZE = 4  # A chunk's size follows from this many of its first bytes.
 FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and the factors of the outer step.
-_CHUNKS_PER_PART = 10
+_APPLIED_PART_LENGTH = 10 * CHUNK_LENGTH
 
 
 class OuterStep(NamedTuple):
@@ -32,6 +30,11 @@ class OuterStep(NamedTuple):
     decay_factor: int
     bits: int = 2  # For each weight.
     momentum: int = 0
+
+
+class UpdatePart(NamedTuple):
+    indices: slice  # Of the weights.
+    chunks: memoryview
 
 
 class UpdateCodec(ABC):
@@ -71,27 +74,34 @@ class UpdateCodec(ABC):
             raise IntegrityError(f"update has {len(data)} bytes, expected {offsets[-1]} for {weight_count} weights")
         return offsets
 
-    def decode_chunks(self, update: Bytes, weight_count: int) -> Iterator[tuple[int, NDArray[np.int32]]]:
-        """Yield each chunk's first weight index and its values, which the next chunk overwrites."""
+    def split_update(self, update: Bytes, weight_count: int, part_length: int) -> list[UpdatePart]:
+        """``part_length`` is a multiple of ``CHUNK_LENGTH``."""
         data, offsets = memoryview(update).cast("B"), self.list_chunk_offsets(update, weight_count)
-        zeros, values = np.zeros((2, CHUNK_LENGTH), np.int32)
-        for start, (offset, end) in zip(range(0, weight_count, CHUNK_LENGTH), pairwise(offsets), strict=True):
-            length = min(CHUNK_LENGTH, weight_count - start)
-            self.apply_part(zeros[:length], data[offset:end], values[:length])
-            yield start, values[:length]
+        bounds = [(start, min(start + part_length, weight_count)) for start in range(0, weight_count, part_length)]
+        return [
+            UpdatePart(slice(start, end), data[offsets[start // CHUNK_LENGTH] : offsets[-(-end // CHUNK_LENGTH)]])
+            for start, end in bounds
+        ]
+
+    def gather_values(self, update: Bytes, weight_count: int, indices: NDArray[np.int64]) -> NDArray[np.int32]:
+        """Return the update's values at the sorted ``indices``, without an array of all values."""
+        (zeros, values), result = np.zeros((2, CHUNK_LENGTH), np.int32), np.empty(len(indices), np.int32)
+        for part, chunks in self.split_update(update, weight_count, CHUNK_LENGTH):
+            self.apply_part(zeros[: part.stop - part.start], chunks, values[: part.stop - part.start])
+            first, end = np.searchsorted(indices, (part.start, part.stop))
+            result[first:end] = values[indices[first:end] - part.start]
+        return result
 
     def apply_and_measure_update(
         self, base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32], thread_count: int = 1
     ) -> int:
         """Write the updated weights to ``out``, which may be ``base_weights``. Return the Q24 norm of the update."""
-        data, offsets = memoryview(update).cast("B"), self.list_chunk_offsets(update, len(base_weights))
 
-        def apply_part(first: int) -> int:
-            last = min(first + _CHUNKS_PER_PART, len(offsets) - 1)
-            indices = slice(first * CHUNK_LENGTH, last * CHUNK_LENGTH)
-            return self.apply_part(base_weights[indices], data[offsets[first] : offsets[last]], out[indices])
+        def apply_part(part: UpdatePart) -> int:
+            return self.apply_part(base_weights[part.indices], part.chunks, out[part.indices])
 
-        return math.isqrt(sum(map_in_threads(apply_part, range(0, len(offsets) - 1, _CHUNKS_PER_PART), thread_count)))
+        parts = self.split_update(update, len(base_weights), _APPLIED_PART_LENGTH)
+        return math.isqrt(sum(map_in_threads(apply_part, parts, thread_count)))
 
     def apply_update(
         self, base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32] | None = None

@@ -5,6 +5,7 @@ Sums in the step table take only int16 operands, so the native int32 evaluation 
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -112,6 +113,13 @@ def compile_expression(
     output: NDArray[np.integer], expression: Expression, values: Mapping[Cell, NDArray[np.integer]]
 ) -> Instruction:
     """Return the instruction that evaluates `expression` into `output`. All arrays must be contiguous."""
+    cells, code = _encode_expression(expression)
+    arrays = (output, *(values[cell] for cell in cells))
+    return Instruction(Opcode.EVALUATE, tuple(flatten_to_row(array) for array in arrays), code)
+
+
+@lru_cache(maxsize=256)
+def _encode_expression(expression: Expression) -> tuple[tuple[Cell, ...], tuple[int, ...]]:
     cells = list_cells(expression)
     code: list[int] = []
     for node in list_nodes(expression):
@@ -120,5 +128,4 @@ def compile_expression(
             code += node.shift, node.minimum
         else:
             code += cells.index(node) + 1 if isinstance(node, Cell) else 0, 0
-    arrays = (output, *(values[cell] for cell in cells))
-    return Instruction(Opcode.EVALUATE, tuple(flatten_to_row(array) for array in arrays), tuple(code))
+    return cells, tuple(code)

@@ -43,6 +43,9 @@ class Network:
         self._shapes = get_layer_shapes(model)
         self._packed_layers: dict[int, Int16Array] = {}
         self._sources: list[tuple[Int32Array | None, DeltaLayer | None]] = []
+        self._input_buffers: dict[int, Int16Array] = {}  # By width.
+        self._scratch = np.empty((0, 0), np.int16)
+        self._row_capacity = 0  # Of both.
         self._delta_scale = UNIT_SCALE
         self._code_products: dict[int, Int64Array] | None = None
         if weights is not None:
@@ -72,8 +75,9 @@ class Network:
         """Complete what the calls since `load` have deferred. Only a subclass defers anything."""
 
     def unload(self) -> None:
-        """Drop the references to the loaded arrays, and recycle the packed weights."""
+        """Drop the references to the loaded arrays, and recycle the buffers."""
         self._sources, self._packed_layers = [], {}
+        self._input_buffers, self._scratch, self._row_capacity = {}, np.empty((0, 0), np.int16), 0
 
     def encode(self, features: Int16Array) -> Int16Array:
         """Map frame features [..., feature] to latents [..., latent]."""
@@ -127,15 +131,18 @@ class Network:
         self._code_products[layer.index] = products = np.empty((1, layer.output_width // PANEL_WIDTH), np.int64)
         return products.view(np.int32)
 
+    def _reserve_buffers(self, row_count: int) -> None:
+        """One buffer for each width is enough, because a layer copies its inputs before it writes any output."""
+        if row_count > self._row_capacity:
+            widths = {input_count - 1 for input_count, _ in self._shapes}
+            self._input_buffers = {width: allocate_layer_inputs(row_count, width) for width in widths}
+            self._scratch, self._row_capacity = allocate_layer_scratch(max(widths) + 1, row_count), row_count
+
     def _run_batch(self, layers: Sequence[Layer], inputs: Sequence[Int16Array], outputs: Int16Array) -> None:
         """Everything is in one program, because each NumPy call would pass the GIL to another thread."""
-        # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
-        by_width = {
-            width: allocate_layer_inputs(len(outputs), width) for width in {item.input_width for item in layers}
-        }
-        scratch = allocate_layer_scratch(max(by_width) + 1, len(outputs))
+        self._reserve_buffers(len(outputs))
         is_residual = layers[0].part == "predictor"
-        buffers = [by_width[layer.input_width] for layer in layers] + [
+        buffers = [self._input_buffers[layer.input_width][: len(outputs)] for layer in layers] + [
             np.empty_like(outputs) if is_residual else outputs
         ]
         instructions, column = [], 0
@@ -143,7 +150,7 @@ class Network:
             instructions.append(Instruction(Opcode.COPY, (buffers[0][:, column : column + matrix.shape[1]], matrix)))
             column += matrix.shape[1]
         for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
-            instructions += self._compile_layer(layer, source, target[:, : layer.output_width], scratch)
+            instructions += self._compile_layer(layer, source, target[:, : layer.output_width], self._scratch)
         if is_residual:
             instructions.append(compile_expression(outputs, _PREDICTION, {_LATENT: inputs[0], _INCREMENT: buffers[-1]}))
         Program(instructions, self.thread_count).run()

@@ -17,6 +17,7 @@ from coframe.protocol.rounds import Commitment
 FIRST_VERIFIABLE_VERSION = 5
 SEED_SIZE = 32
 
+_derive_output = lru_cache(maxsize=1024)(vrf.derive_output)
 _create_proof = lru_cache(maxsize=1024)(vrf.create_proof)  # Each challenge repeats the proofs of the earlier ones.
 
 
@@ -31,7 +32,7 @@ def derive_challenge_seed(
     """Return the seed of the exchange that follows ``earlier_answers``."""
     if version < FIRST_VERIFIABLE_VERSION:
         return derive_bytes("challenge seed", bytes.fromhex(secret), *_list_hashes(commitment, earlier_answers))
-    return vrf.compute_output(prove_challenge(secret, commitment, earlier_answers))[:SEED_SIZE]
+    return _derive_output(_derive_secret_key(secret), _derive_input(commitment, earlier_answers))[:SEED_SIZE]
 
 
 def prove_challenge(secret: str, commitment: Commitment, earlier_answers: Sequence[BlobRef]) -> bytes:

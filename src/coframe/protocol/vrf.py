@@ -6,6 +6,7 @@ purpose. A signature lacks that property. Keys are Ed25519 keys.
 
 import hashlib
 from contextlib import suppress
+from functools import lru_cache
 from itertools import count
 
 from nacl import bindings
@@ -22,19 +23,26 @@ _multiply_base = bindings.crypto_scalarmult_ed25519_base_noclamp
 _multiply_point = bindings.crypto_scalarmult_ed25519_noclamp  # It refuses a point outside the prime-order subgroup.
 
 
+@lru_cache(maxsize=4)
 def derive_public_key(secret_key: bytes) -> bytes:
     return _multiply_base(_expand_key(secret_key)[0])
 
 
 def create_proof(secret_key: bytes, message: bytes) -> bytes:
-    scalar, nonce_key = _expand_key(secret_key)
-    public_key = _multiply_base(scalar)
+    (scalar, nonce_key), public_key = _expand_key(secret_key), derive_public_key(secret_key)
     point = _hash_to_curve(public_key, message)
     gamma = _multiply_point(scalar, point)
     nonce = _reduce_scalar(hashlib.sha512(nonce_key + point).digest())
     challenge = _hash_points(public_key, point, gamma, _multiply_base(nonce), _multiply_point(nonce, point))
     product = bindings.crypto_core_ed25519_scalar_mul(_reduce_scalar(challenge), scalar)
     return gamma + challenge + bindings.crypto_core_ed25519_scalar_add(nonce, product)
+
+
+def derive_output(secret_key: bytes, message: bytes) -> bytes:
+    """Return the output of ``create_proof``'s result, with one of its four multiplications."""
+    point = _hash_to_curve(derive_public_key(secret_key), message)
+    scalar = bindings.crypto_core_ed25519_scalar_mul(_expand_key(secret_key)[0], _reduce_scalar(b"\x08"))
+    return _hash_parts(_OUTPUT_DOMAIN, _multiply_point(scalar, point))
 
 
 def compute_output(proof: bytes) -> bytes:

@@ -3,6 +3,7 @@
 #include <string.h>
 
 #include "alignment/native/dispatch.h"
+#include "passes.h"
 
 enum { MAX_CODE = 127, MAX_STEP = 1 << 23 };
 
@@ -96,6 +97,17 @@ ptrdiff_t encode_chunks(const int32_t *sums, const int32_t *base, size_t count, 
         size += write_chunk(&chunk, length, output + size);
     }
     return size;
+}
+
+int64_t add_chunks(int32_t *sums, Chunks update, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key, int32_t sign) {
+    Chunk chunk;
+    uint32_t checksum = 0;
+    for (size_t start = 0; start < count; start += GROUP_LENGTH) {
+        if (start % CHUNK_LENGTH == 0 && !read_chunk(&update, get_length(start, count, CHUNK_LENGTH), &chunk)) return -1;
+        Delta group = {(const char *)chunk.codes + start % CHUNK_LENGTH, 1, chunk.steps[start % CHUNK_LENGTH / GROUP_LENGTH]};
+        checksum += add_contribution(sums ? sums + start : NULL, group, get_length(start, count, GROUP_LENGTH), offset + start, factor, shift, key, sign);
+    }
+    return update.size ? -1 : (int64_t)checksum;
 }
 
 __int128 apply_chunks(const int32_t *base, Chunks update, int32_t *weights, size_t count, int32_t limit) {

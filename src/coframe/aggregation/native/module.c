@@ -89,6 +89,40 @@ static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
     return PyLong_FromUnsignedLong(checksum);
 }
 
+static PyObject *call_add_chunks(PyObject *module, PyObject *arguments) {
+    BUFFER(sums);
+    BUFFER(update);
+    Py_ssize_t count;
+    unsigned int offset, key;
+    int factor, shift, sign;
+    if (!PyArg_ParseTuple(arguments, "w*y*nIiiIi", &sums, &update, &count, &offset, &factor, &shift, &key, &sign)) return NULL;
+    REQUIRE(count >= 0 && (sums.len == 0 || sums.len == 4 * count) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
+    int64_t checksum;
+    WITHOUT_GIL(checksum = add_chunks(sums.len ? sums.buf : NULL, (Chunks){update.buf, update.len}, count, offset, factor, shift, key, sign));
+    return PyLong_FromLongLong(checksum);
+}
+
+static PyObject *call_compute_bilinear_form(PyObject *module, PyObject *arguments) {
+    BUFFER(row_factors);
+    BUFFER(sums);
+    BUFFER(column_factors);
+    if (!PyArg_ParseTuple(arguments, "y*y*y*", &row_factors, &sums, &column_factors)) return NULL;
+    REQUIRE(sums.len == row_factors.len / 8 * 4 * BLOCK_LENGTH && column_factors.len == 8 * BLOCK_LENGTH);
+    uint64_t result;
+    WITHOUT_GIL(result = compute_bilinear_form(row_factors.buf, sums.buf, row_factors.len / 8, column_factors.buf));
+    return PyLong_FromUnsignedLongLong(result);
+}
+
+static PyObject *call_sum_squares(PyObject *module, PyObject *arguments) {
+    BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "y*", &values)) return NULL;
+    REQUIRE(values.itemsize == 8);
+    const int64_t *items = values.buf;
+    __int128 sum = 0;
+    for (Py_ssize_t index = 0; index < values.len / 8; index++) sum += (__int128)items[index] * items[index];
+    return build_integer(sum);
+}
+
 static PyObject *call_compute_checksum(PyObject *module, PyObject *arguments) {
     BUFFER(values);
     unsigned int offset, key, checksum;
@@ -215,7 +249,7 @@ static PyObject *call_sum_products(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y*y*", &left, &right)) return NULL;
     REQUIRE(left.itemsize == 4 && right.itemsize == 4 && left.len == right.len);
     int64_t sum;
-    WITHOUT_GIL(sum = sum_products(left.buf, right.buf, left.len / 4));
+    WITHOUT_GIL_IF(left.len / 4 > 2 * MAX_SHORT_PASS_LENGTH, sum = sum_products(left.buf, right.buf, left.len / 4));
     return PyLong_FromLongLong(sum);
 }
 
@@ -233,7 +267,7 @@ static PyObject *call_subtract_changes(PyObject *module, PyObject *arguments) {
         blocks[index] = buffers[index]->buf;
     }
     int64_t sum;
-    WITHOUT_GIL(sum = subtract_changes(blocks, errors.len / 4, errors.buf));
+    WITHOUT_GIL_IF(errors.len / 4 > 2 * MAX_SHORT_PASS_LENGTH, sum = subtract_changes(blocks, errors.len / 4, errors.buf));
     return PyLong_FromLongLong(sum);
 }
 
@@ -249,6 +283,9 @@ static PyMethodDef methods[] = {
     {"add_values", call_add_values, METH_VARARGS, NULL},
     {"add_terms", call_add_terms, METH_VARARGS, NULL},
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
+    {"add_chunks", call_add_chunks, METH_VARARGS, NULL},
+    {"compute_bilinear_form", call_compute_bilinear_form, METH_VARARGS, NULL},
+    {"sum_squares", call_sum_squares, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
     {"pack_sums", call_pack_sums, METH_VARARGS, NULL},
     {"measure_packed_sums", call_measure_packed_sums, METH_VARARGS, NULL},

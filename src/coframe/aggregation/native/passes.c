@@ -126,6 +126,16 @@ CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32
     return checksum;
 }
 
+CPU_CLONES uint64_t compute_bilinear_form(const uint64_t *row_factors, const int32_t *sums, size_t block_count, const uint64_t *column_factors) {
+    uint64_t columns[BLOCK_LENGTH] = {0}, result = 0;
+    for (size_t block = 0; block < block_count; block++, sums += BLOCK_LENGTH) {
+        prefetch_later_block(sums);
+        for (int index = 0; index < BLOCK_LENGTH; index++) columns[index] += row_factors[block] * (int64_t)sums[index];
+    }
+    for (int index = 0; index < BLOCK_LENGTH; index++) result += columns[index] * column_factors[index];
+    return result;
+}
+
 /* The contribution of one int8 code, as a fixed-point product that needs no 64-bit lane. */
 typedef struct {
     int32_t whole, fraction;
@@ -151,6 +161,7 @@ static inline __attribute__((always_inline)) uint32_t add_codes(int32_t *restric
     uint32_t checksum = 0;
     int32_t negation = sign < 0 ? -1 : 0;
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
+        for (int index = 0; index < BLOCK_LENGTH; index += 64) __builtin_prefetch(codes + start + 2 * PREFETCH_LENGTH + index, 0, 2);
         if (sums) prefetch_later_block(sums + start);
         for (size_t index = start, end = start + get_block_length(start, count); index < end; index++) {
             int32_t contribution = scale_code(codes[index], factor);

@@ -42,6 +42,8 @@ int add_terms(int64_t *sums, size_t sum_count, size_t first_term, Delta delta, s
 uint32_t add_contribution(int32_t *sums, Delta delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,
                           int32_t sign);
 uint32_t compute_checksum(const int32_t *values, size_t count, uint32_t offset, uint32_t key);
+/* Return row_factors' M column_factors modulo 2**64, where M has the blocks of sums as its rows. */
+uint64_t compute_bilinear_form(const uint64_t *row_factors, const int32_t *sums, size_t block_count, const uint64_t *column_factors);
 /* Return the size of the output, at most 1 + 4 * BLOCK_LENGTH bytes a block. */
 size_t pack_sums(const int32_t *sums, size_t block_count, uint8_t *output);
 /* Both return the size of the first block_count blocks of input, or -1 if they are malformed. */

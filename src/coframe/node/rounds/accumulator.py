@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
-from coframe.aggregation.context import RoundContext
+from coframe.aggregation.context import DecodingCache, RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
@@ -27,6 +27,9 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 PREFETCH_BYTES = 96 << 20  # Payloads that are fetched while the threads are busy.
 MAX_PREFETCH_COUNT = 16
+# With a large model, memory limits the number of jobs before the cores do. An evaluation holds 3 bytes for each weight:
+# the codes and the packed predictor. An addition holds the codes.
+MAX_EVALUATION_BYTES, MAX_ADDITION_BYTES = 2 << 30, 640 << 20
 # Evaluations yield to uploads, with a quarter of their share of a busy core. With less, a preempted thread that holds
 # the GIL would stall the event loop for longer.
 EVALUATOR_NICENESS = 6
@@ -36,7 +39,11 @@ T = TypeVar("T")
 
 
 def count_prefetched_payloads(payload_size: int) -> int:
-    return min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size)
+    return max(1, min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size))
+
+
+def limit_addition_count(count: int, parameter_count: int) -> int:
+    return max(1, min(count, MAX_ADDITION_BYTES // parameter_count))
 
 
 def _list_contributions(submissions: Sequence[Submission]) -> dict[str, tuple[Commitment, Measurements]]:
@@ -63,7 +70,7 @@ class SumThreads:
 
     def __init__(self, evaluator_count: int, core_count: int) -> None:
         self.evaluator_count, self.core_count = evaluator_count, core_count
-        # An evaluation can use several cores, but an addition uses one.
+        # An evaluation can use several cores, but an addition usually uses one.
         self.adder_count = max(evaluator_count, min(2 * evaluator_count, core_count))
         self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator", _lower_thread_priority)
         self.adders = ThreadPoolExecutor(self.adder_count, "adder")
@@ -82,10 +89,15 @@ class Accumulator:
         self.context = context
         self.partial_sum = partial_sum
         self.threads = threads
+        self.evaluation_count = max(
+            1, min(threads.evaluator_count, MAX_EVALUATION_BYTES // (3 * partial_sum.parameter_count))
+        )  # At one time.
         self.clear_count = 0
         # From the sites whose deltas the sum lacks. It may return a checked sum, which spares reading their payloads.
         self.fetch_sum: Callable[[Set[str]], Awaitable[ImportedSum | None]] = lambda _: asyncio.sleep(0)
         self._blobs = blobs
+        self._addition_count = limit_addition_count(threads.adder_count, partial_sum.parameter_count)
+        self._additions = asyncio.Semaphore(self._addition_count)
         self._is_cross_checked = is_cross_checked
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
         self._running: list[str | None] = []  # The participant of each job that uses the sum, or awaits a thread.
@@ -130,14 +142,16 @@ class Accumulator:
         self._running.append(participant)
         return await asyncio.shield(start_task(run_function()))
 
-    async def evaluate_gates(self, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
+    async def evaluate_gates(
+        self, commitment: Commitment, payload: Bytes, thread_count: int, cache: DecodingCache | None = None
+    ) -> Verdict:
         """Do the part of ``evaluate_slot`` that needs no answer, with the addition. The slot must be pending."""
         partial_sum = self._get_sum_for(commitment)
         if self._is_cross_checked():
-            evaluate = partial(self.context.evaluate_gates, commitment, payload, partial_sum, thread_count)
+            evaluate = partial(self.context.evaluate_gates, commitment, payload, partial_sum, thread_count, cache)
             return await self._run_evaluation(commitment, evaluate, partial_sum)
         confirmer = VerdictConfirmer(self.context, partial_sum)
-        evaluate = partial(confirmer.evaluate_gates, commitment, payload, thread_count)
+        evaluate = partial(confirmer.evaluate_gates, commitment, payload, thread_count, cache)
         return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
 
     async def evaluate_slot(
@@ -148,16 +162,17 @@ class Accumulator:
         thread_count: int,
         gate_verdict: Verdict | None,
         is_summed: bool,
+        cache: DecodingCache | None = None,
     ) -> Verdict:
         """Audit, align and gate the delta. ``is_summed`` adds it if it is accepted, and needs a pending slot."""
         commitment = slot.commitment.message
         partial_sum = self._get_sum_for(commitment) if is_summed and gate_verdict is None else None
         if self._is_cross_checked():
-            arguments = commitment, payload, answers, partial_sum, thread_count, gate_verdict
+            arguments = commitment, payload, answers, partial_sum, thread_count, gate_verdict, cache
             evaluate = partial(self.context.evaluate_submission, *arguments)
             return await self._run_evaluation(commitment, evaluate, partial_sum)
         confirmer = VerdictConfirmer(self.context, partial_sum)
-        evaluate = partial(confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict)
+        evaluate = partial(confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict, cache)
         return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
 
     def _get_sum_for(self, commitment: Commitment) -> PartialSum | None:
@@ -287,7 +302,7 @@ class Accumulator:
             (*self._contributions[name], -1) for name in sorted(scope - expected.keys()) if name in self._contributions
         ]
         payload_size = max((commitment.payload_size for commitment, _, _ in changes), default=1)
-        buffers = asyncio.Semaphore(self.threads.adder_count + count_prefetched_payloads(payload_size))
+        buffers = asyncio.Semaphore(self._addition_count + count_prefetched_payloads(payload_size))
 
         async def apply_change(change: tuple[Commitment, Measurements, Sign]) -> None:
             async with buffers:
@@ -304,9 +319,11 @@ class Accumulator:
                 del self._contributions[commitment.participant]
 
         payload = await self._blobs.get(commitment.payload)
-        add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign=sign)
+        thread_count = max(1, self.threads.core_count // self._addition_count)
+        add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign, thread_count)
         try:
-            await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)
+            async with self._additions:
+                await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)
         except IntegrityError:
             self._is_damaged = True
             raise

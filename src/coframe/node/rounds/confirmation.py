@@ -3,7 +3,7 @@
 from collections.abc import Sequence, Set
 from functools import partial
 
-from coframe.aggregation.context import RoundContext
+from coframe.aggregation.context import DecodingCache, RoundContext
 from coframe.aggregation.networks import use_network_factory
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.core_groups import restrict_thread, split_cores
@@ -19,23 +19,31 @@ class VerdictConfirmer:
     """The evaluations of a ``RoundContext``, which raise ``IntegrityError`` if two executions differ. Thread-safe.
 
     The first evaluation adds nothing to the sum. The hashes that follow it show that it has read the stored blobs.
-    The second one checks the first one's matrix products, and repeats every other step of the gates.
+    The second one checks the first one's matrix products, and repeats every other step of the gates. It uses no cache.
     """
 
     def __init__(self, context: RoundContext, partial_sum: PartialSum | None) -> None:
         self._context, self._partial_sum = context, partial_sum
         self.is_sum_damaged = False  # The sum holds the contribution of a discarded verdict.
 
-    def evaluate_gates(self, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
+    def evaluate_gates(
+        self, commitment: Commitment, payload: Bytes, thread_count: int, cache: DecodingCache | None = None
+    ) -> Verdict:
         first_cpus, second_cpus = split_cores()
         log = AccumulatorLog()
         with restrict_thread(first_cpus), use_network_factory(partial(RecordingNetwork, log)):
-            first = self._context.evaluate_gates(commitment, payload, None, thread_count)
+            first = self._context.evaluate_gates(commitment, payload, None, thread_count, cache)
         verify_blob(commitment.payload, payload)
         return self._repeat_gates(first, commitment, payload, thread_count, second_cpus, log)
 
     def evaluate_submission(
-        self, slot: Slot, payload: Bytes, answers: Sequence[Bytes], thread_count: int, gate_verdict: Verdict | None
+        self,
+        slot: Slot,
+        payload: Bytes,
+        answers: Sequence[Bytes],
+        thread_count: int,
+        gate_verdict: Verdict | None,
+        cache: DecodingCache | None = None,
     ) -> Verdict:
         """Only a refusal repeats the audit: a random error does not make false answers satisfy its equations."""
         commitment = slot.commitment.message
@@ -43,7 +51,7 @@ class VerdictConfirmer:
         first_cpus, second_cpus = split_cores()
         log = AccumulatorLog()
         with restrict_thread(first_cpus), use_network_factory(partial(RecordingNetwork, log)):
-            first = self._context.evaluate_submission(*arguments)
+            first = self._context.evaluate_submission(*arguments, cache)
         verify_blob(commitment.payload, payload)
         if first != gate_verdict and first.refusal is None:
             self._repeat_gates(first, commitment, payload, thread_count, second_cpus, log)

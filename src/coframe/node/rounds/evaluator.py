@@ -1,7 +1,8 @@
 """Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
 Near the round's close, a thread without a fully answered delta runs the gates on one that its site is still answering
-for, which leaves only the audit. Earlier that would shorten nothing, and the two parts each decode the payload.
+for, which leaves only the audit. Earlier that would shorten nothing. The decoded delta stays in memory for the audit,
+so the number of such deltas is limited.
 """
 
 import asyncio
@@ -10,15 +11,17 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from itertools import count, islice
 
 import structlog
 from msgspec import UNSET
 
+from coframe.aggregation.context import DecodingCache
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.tasks import Notifier, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
-from coframe.node.rounds.accumulator import PREFETCH_BYTES, Accumulator, count_prefetched_payloads
+from coframe.node.rounds.accumulator import Accumulator, count_prefetched_payloads
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.cross_check import RETRY_DELAY_S, CrossCheck
 from coframe.node.rounds.peers import Peers
@@ -31,6 +34,7 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 MAX_THREADS_PER_DELTA = 8
+MAX_GATED_BYTES = 256 << 20  # Of the payloads and codes that wait for their audit.
 MAX_ADOPTION_COUNT = 64  # From one queue that stands still.
 MAX_FAILURE_COUNT = 3  # On one node, for one delta.
 URGENT, ANSWERED, UNANSWERED = range(3)  # The priorities of the deltas.
@@ -41,6 +45,15 @@ logger = structlog.get_logger()
 def _falsify_verdict(verdict: Verdict) -> Verdict:
     reason = Reason.RESIDUAL_LIMIT if verdict.refusal else Reason.AUDIT_FAILED
     return Verdict(Refusal(reason, f"the fault {InjectedFault.WRONG_VERDICTS} is injected"))
+
+
+@dataclass
+class _GatedDelta:
+    """What an evaluation has completed before the site's last answer."""
+
+    payload: Bytes | None = None
+    verdict: Verdict | None = None
+    cache: DecodingCache = field(default_factory=DecodingCache)
 
 
 class Evaluator:
@@ -64,13 +77,13 @@ class Evaluator:
         self._is_near_deadline = is_near_deadline
         self._is_near_close = False
         self._is_past_cutoff = is_past_cutoff
-        self._threads = asyncio.Semaphore(accumulator.threads.evaluator_count)
+        self._threads = asyncio.Semaphore(accumulator.evaluation_count)
         self._queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
         self._sequence = count()
         self._requested: set[str] = set()  # Evaluated here even if they are not in this node's share.
         self._claimed: set[str] = set()
-        self._gate_verdicts: dict[str, Verdict] = {}
-        self._gated_payloads: dict[str, Bytes] = {}  # Kept for the audit, up to ``PREFETCH_BYTES``.
+        self._gated: dict[str, _GatedDelta] = {}
+        self._ungated: dict[str, None] = {}  # Deltas that wait for room in ``_gated``, oldest first.
         self._failure_counts: Counter[str] = Counter()
         self._failures: dict[str, str] = {}  # The error type for each delta that has failed too often.
         self._needs_self_test = True
@@ -97,7 +110,7 @@ class Evaluator:
         if not self._cross_check.needs_evaluation(participant):
             return False
         if not slot.is_answered:
-            is_ungated = slot.is_pending and participant not in self._gate_verdicts
+            is_ungated = slot.is_pending and participant not in self._gated
             return self._is_near_close and is_ungated and self._is_in_share(slot)
         return participant in self._requested or self._is_in_share(slot)
 
@@ -114,8 +127,7 @@ class Evaluator:
     def _observe_slot(self, slot: Slot) -> None:
         participant, is_requested = slot.participant, self._cross_check.was_requested(slot.participant)
         if slot.verdict is not None:
-            self._gate_verdicts.pop(participant, None)
-            self._gated_payloads.pop(participant, None)
+            self._drop_gated_delta(participant)
             if slot.node_index == self._peers.node_index:
                 start_task(self._release_blobs(slot))
         if is_requested or participant in self._table.unverified:
@@ -175,7 +187,7 @@ class Evaluator:
 
     def _choose_thread_count(self) -> int:
         """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
-        core_count, concurrency = self._accumulator.threads.core_count, self._accumulator.threads.evaluator_count
+        core_count, concurrency = self._accumulator.threads.core_count, self._accumulator.evaluation_count
         evaluation_count = self._checkers.region_count * (len(self._table.slots) - self._table.decided_count)
         final_share = math.ceil(core_count * len(self._checkers.nodes) / max(1, evaluation_count))
         return min(max(1, core_count // concurrency, final_share), core_count, MAX_THREADS_PER_DELTA)
@@ -184,7 +196,7 @@ class Evaluator:
         """Beside a task for each thread, some fetch blobs, which may be on other nodes."""
         await self._changes.wait_until(lambda: self._table.pending or self._table.unverified)
         payload_size = max(slot.commitment.message.payload_size for slot in self._table.slots.values() if slot.is_saved)
-        task_count = self._accumulator.threads.evaluator_count + max(1, count_prefetched_payloads(payload_size))
+        task_count = self._accumulator.evaluation_count + count_prefetched_payloads(payload_size)
         await run_until_first(*(self._evaluate_slots() for _ in range(task_count)))
 
     async def _evaluate_slots(self) -> None:
@@ -205,36 +217,56 @@ class Evaluator:
             else:
                 self._claimed.discard(participant)
 
-    async def _read_blobs(self, slot: Slot) -> tuple[Bytes, Sequence[Bytes]]:
-        if (payload := self._gated_payloads.pop(slot.participant, None)) is not None:
+    async def _read_blobs(self, slot: Slot, payload: Bytes | None = None) -> tuple[Bytes, Sequence[Bytes]]:
+        if payload is not None:
             return payload, await asyncio.gather(*map(self._blobs.get, slot.answers))
         payload, *answers = await asyncio.gather(
             *map(self._blobs.get, (slot.commitment.message.payload, *slot.answers))
         )
         return payload, answers
 
+    def _drop_gated_delta(self, participant: str) -> None:
+        if self._gated.pop(participant, None) is None:
+            return
+        while self._ungated:
+            del self._ungated[successor := next(iter(self._ungated))]
+            if not self._table.slots[successor].is_answered and self._is_needed(successor):
+                self._queue_slot(successor)
+                return
+
     async def _evaluate_gates(self, participant: str) -> None:
         commitment = self._table.slots[participant].commitment.message
+        if (
+            len(self._gated) * (commitment.payload_size + self._accumulator.partial_sum.parameter_count)
+            >= MAX_GATED_BYTES
+        ):
+            self._ungated[participant] = None
+            return
+        gated = self._gated[participant] = _GatedDelta()
         try:
-            payload = await self._blobs.get(commitment.payload)
+            gated.payload = await self._blobs.get(commitment.payload)
             async with self._threads:
-                if not self._table.slots[participant].is_answered and self._is_needed(participant):
-                    verdict = await self._accumulator.evaluate_gates(commitment, payload, self._choose_thread_count())
-                    self._gate_verdicts[participant] = verdict
+                if (
+                    (slot := self._table.slots[participant]).is_pending
+                    and not slot.is_answered
+                    and self._is_in_share(slot)
+                ):
+                    thread_count = self._choose_thread_count()
+                    gated.verdict = await self._accumulator.evaluate_gates(
+                        commitment, gated.payload, thread_count, gated.cache
+                    )
         except ChangedInputError:
             raise
         except Exception as error:  # The whole evaluation follows, and counts its own failures.
             logger.info("gates_postponed", participant=participant, error=repr(error))
-            return
-        slot, has_room = self._table.slots[participant], (len(self._gated_payloads) + 1) * len(payload) < PREFETCH_BYTES
-        if slot.is_pending and (slot.is_answered or has_room):
-            self._gated_payloads[participant] = payload
+            self._drop_gated_delta(participant)
 
     async def _evaluate_slot(self, participant: str) -> None:
-        started_at = time.monotonic()
-        payload, answers = await self._read_blobs(self._table.slots[participant])
+        started_at, gated = time.monotonic(), self._gated.get(participant) or _GatedDelta()
+        payload, answers = await self._read_blobs(self._table.slots[participant], gated.payload)
         read_s = time.monotonic() - started_at
         async with self._threads:
+            self._drop_gated_delta(participant)
             if self._cross_check.is_disputed(participant):  # On changed inputs, the repetition would differ again.
                 await asyncio.to_thread(self._accumulator.context.verify_verdict_inputs)
             if not self._is_needed(participant):
@@ -245,8 +277,9 @@ class Evaluator:
                 payload,
                 answers,
                 self._choose_thread_count(),
-                self._gate_verdicts.pop(participant, None),
+                gated.verdict,
                 is_summed=slot.is_pending and self._is_in_share(slot),
+                cache=gated.cache,
             )
         self._submit_verdict(slot, verdict, read_s + time.monotonic() - started_at)
 

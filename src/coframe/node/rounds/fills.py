@@ -14,6 +14,7 @@ from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, map_concurrently
 from coframe.concurrency.timing import FAILOVER_S, REPORT_LIFETIME_S
+from coframe.node.rounds.accumulator import limit_addition_count
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import list_submissions
@@ -67,7 +68,7 @@ class FillSum:
 
         The close corrects any wrong guess. It also adds the earlier updates, whose factors depend on all fills.
         """
-        verdicts, handled = Notifier(), None
+        verdicts, handled, previous_terms = Notifier(), None, set[AssignedTerm]()
         table.verdict_listeners.append(lambda _: verdicts.notify())
         while self._shares and not self._is_sealed:
             node_indices = self._checkers.regions.get(self._checkers.get_region(self._node_index), ())
@@ -81,9 +82,12 @@ class FillSum:
             if self._node_index in node_indices and (accepted := select_accepted(decided)):
                 terms = self._list_terms(accepted, expected, node_indices)
                 terms = [term for term in terms if term.blob.kind is BlobKind.SUBMISSION]
-                # While the fills exceed their limit, each verdict changes every factor.
-                if not {term.blob for term in self._fills.terms - set(terms)}.isdisjoint(term.blob for term in terms):
-                    continue
+                # While the fills exceed their limit, each verdict changes every factor. So a term waits until a
+                # verdict has left it unchanged, and only the close corrects an added one.
+                added = {term.blob: term for term in self._fills.terms}
+                settled = set(terms) if is_late() or not expected else previous_terms
+                previous_terms = set(terms)
+                terms = [added.get(term.blob, term) for term in terms if term.blob in added or term in settled]
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
                         await self._set_terms(terms)
@@ -129,10 +133,15 @@ class FillSum:
             return
         self._fills = Fills()  # After a failure, the next call starts from zero.
         (fills,) = previous.sums or (await asyncio.to_thread(self._context.create_partial_sum),)
+        core_count = min(MAX_CONCURRENCY, count_available_cores())
+        concurrency = limit_addition_count(min(len(changes), MAX_CONCURRENCY, 2 * core_count), fills.parameter_count)
+        thread_count = -(-core_count // concurrency) if self._is_sealed else 1  # Every site waits after the seal.
 
         async def add_term(term: AssignedTerm) -> int:
             content = await self._read_blob(term.blob)
-            add = partial(self._context.add_fill_term, FillTerm(term.blob, term.factor), content)
+            add = partial(
+                self._context.add_fill_term, FillTerm(term.blob, term.factor), content, thread_count=thread_count
+            )
             checksum = await asyncio.to_thread(add, fills if term.is_added else None)
             if not term.is_in_checksum:
                 return 0
@@ -140,7 +149,7 @@ class FillSum:
                 raise IntegrityError(f"two additions of the blob {term.blob.digest} differ; test this machine's memory")
             return checksum if term.factor > 0 else -checksum
 
-        checksums = await map_concurrently(add_term, changes, min(MAX_CONCURRENCY, 2 * count_available_cores()))
+        checksums = await map_concurrently(add_term, changes, concurrency)
         self._fills = Fills((fills,), sum(checksums, previous.checksum) % CHECKSUM_MODULUS, frozenset(terms))
 
     async def _read_blob(self, blob: BlobRef) -> Bytes:

@@ -42,6 +42,7 @@ CHECKSUM_HEADER = "Coframe-Checksum"
 DIGEST_HEADER = "Coframe-Stripe-Digest"
 PRECEDING_DIGEST_HEADER = "Coframe-Preceding-Stripe-Digest"
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
+EXCHANGED_WEIGHTS_PER_S = 50e6  # By one node that exports, encodes and sends its stripes, on busy cores.
 CACHED_PLAN_COUNT = 2
 
 T = TypeVar("T")
@@ -191,7 +192,8 @@ class Reducer:
         sources = sorted(plan.node_indices, key=lambda index: (index <= self._node_index, index))
         tasks = {index: start_task(collect_stripe(index)) for index in sources}
         rebuild_s = estimate_rebuild_time(active, len(tasks))
-        detector = start_task(self._peers.detect_lag(tasks, rebuild_s / (len(tasks) - 1)))
+        exchange_s = active.accumulator.partial_sum.parameter_count / EXCHANGED_WEIGHTS_PER_S
+        detector = start_task(self._peers.detect_lag(tasks, exchange_s + rebuild_s / (len(tasks) - 1)))
         timeout_s = (1 + plan.attempt_number) * (active.timer.budget.publication_ms / 1000 + rebuild_s)
         try:
             return await run_until_first(collect_stripes(), self._raise_after_silence(plan, timeout_s))
