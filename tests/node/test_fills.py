@@ -25,7 +25,7 @@ from tests.node.test_ledger import build_slot
 SITE_COUNT = 6
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def federation(definition):  # noqa: F811
     federation, length = Federation(definition, 1, 1), len(definition.genesis_weights)
     for _ in range(2):
