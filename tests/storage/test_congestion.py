@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
+from coframe.storage import congestion
 from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, reset_connection, select_congestion_control
 
 
@@ -43,10 +44,12 @@ class FakeSocket:
         (70_000, b"cubic", {b"cubic", b"reno"}, b"cubic"),
     ],
 )
-def test_only_a_long_path_gets_bbr(round_trip_us, default, allowed, expected):
+def test_only_a_long_path_gets_bbr(round_trip_us, default, allowed, expected, monkeypatch):
+    monkeypatch.setattr(congestion, "limit_pacing_rate", (limited_transports := []).append)
     connection = FakeSocket(default, allowed, round_trip_us)
     select_congestion_control(SimpleNamespace(get_extra_info=lambda _: connection), MIN_LONG_NODE_PATH_S)
     assert connection.algorithm == expected
+    assert len(limited_transports) == (round_trip_us == 70_000 and expected == b"bbr")
 
 
 def test_a_connection_whose_setup_was_cancelled_can_be_reset():

@@ -6,6 +6,8 @@ import struct
 from contextlib import suppress
 from typing import Protocol
 
+from coframe.storage.pacing import limit_pacing_rate
+
 # An unprivileged process may select only what net.ipv4.tcp_allowed_congestion_control lists, which includes Reno.
 LOSS_BASED_ALGORITHMS = (b"cubic", b"reno")
 MAX_NAME_SIZE = 16
@@ -46,6 +48,7 @@ def select_congestion_control(transport: asyncio.BaseTransport | None, min_long_
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_ROUND_TRIP_US.size)
         if min_long_path_s * 1e6 <= _MIN_ROUND_TRIP_US.unpack(info)[0] < _NO_SAMPLE:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+            limit_pacing_rate(transport)
         else:
             _replace_bbr(connection)
 
