@@ -30,6 +30,21 @@ async def test_prefix_comparison_reads_only_the_local_member(client, monkeypatch
     assert calls == [("kv/range", True), ("kv/txn", False)]
 
 
+@pytest.mark.parametrize(("is_damaged", "expected"), [(False, [True]), (True, [True, False])])
+async def test_local_range_is_read_through_the_leader_only_if_it_is_damaged(client, monkeypatch, is_damaged, expected):
+    local_reads = []
+
+    async def record_call(_gateway, _method, request, _timeout_s):
+        local_reads.append(is_local := request.get("serializable", False))
+        value = append_checksum("key", b"value").replace(b"value", b"other" if is_local and is_damaged else b"value")
+        record = {"key": b64encode(b"key"), "value": b64encode(value)}
+        return {"header": {"cluster_id": "1", "revision": "2"}, "kvs": [record]}
+
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", record_call)
+    assert await ChecksumStore(EtcdStore(client)).get_local_range((b"k", b"l")) == {"key": b"value"}
+    assert local_reads == expected
+
+
 async def test_write_that_takes_the_usual_time_is_not_resent(client, monkeypatch):
     numbers = []
 

@@ -7,6 +7,15 @@ from coframe.storage.metadata.store import (
     MetadataStore,
     ValuePrefix,
     WatchEvent,
+    compute_prefix_range,
 )
 
-__all__ = ["MAX_OPERATION_COUNT", "MAX_STALL_S", "MAX_TRANSACTION_BYTES", "MetadataStore", "ValuePrefix", "WatchEvent"]
+__all__ = [
+    "MAX_OPERATION_COUNT",
+    "MAX_STALL_S",
+    "MAX_TRANSACTION_BYTES",
+    "MetadataStore",
+    "ValuePrefix",
+    "WatchEvent",
+    "compute_prefix_range",
+]

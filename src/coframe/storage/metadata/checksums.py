@@ -114,6 +114,13 @@ class ChecksumStore(MetadataStore):
             await self._report_damage(key)
             raise
 
+    async def get_local_range(self, key_range: KeyRange) -> Records:
+        records = await self.backend.get_local_range(key_range)
+        try:
+            return {key: verify_value(key, stored) for key, stored in records.items()}
+        except DamagedRecordError:  # Another node's replica may be older than this one.
+            return await self._read_range(key_range)
+
     async def read_change_token(self) -> object:
         return await self.backend.read_change_token()
 

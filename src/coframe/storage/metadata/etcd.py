@@ -93,6 +93,9 @@ class EtcdStore(MetadataStore):
     async def get_local(self, key: str) -> bytes | None:
         return await self._read_value({"key": key.encode(), "serializable": True})
 
+    async def get_local_range(self, key_range: KeyRange) -> dict[str, bytes]:
+        return (await self._read_snapshot(key_range, is_local=True)).records
+
     async def read_change_token(self) -> object:
         header = (await self._gateway.call("kv/range", {"key": b"\0"}))["header"]
         return header["cluster_id"], header["revision"]
@@ -111,8 +114,8 @@ class EtcdStore(MetadataStore):
         async for _, page in self._read_pages(compute_prefix_range(""), keys_only=False, is_snapshot=False):
             yield page
 
-    async def _read_snapshot(self, key_range: KeyRange, keys_only: bool = False) -> _Snapshot:
-        pages = self._read_pages(key_range, keys_only, is_snapshot=True)
+    async def _read_snapshot(self, key_range: KeyRange, keys_only: bool = False, is_local: bool = False) -> _Snapshot:
+        pages = self._read_pages(key_range, keys_only, is_snapshot=True, is_local=is_local)
         async with aclosing(pages):
             reply, page = await anext(pages)
             snapshot = _Snapshot(reply["header"]["cluster_id"], int(reply["header"]["revision"]), page)
@@ -122,10 +125,11 @@ class EtcdStore(MetadataStore):
         return snapshot
 
     async def _read_pages(
-        self, key_range: KeyRange, keys_only: bool, is_snapshot: bool
+        self, key_range: KeyRange, keys_only: bool, is_snapshot: bool, is_local: bool = False
     ) -> AsyncGenerator[tuple[Reply, dict[str, bytes]], None]:
         limit = MAX_PAGE_RECORD_COUNT if keys_only else FIRST_PAGE_RECORD_COUNT
         request = _build_range(key_range) | {"limit": limit, "keys_only": keys_only}
+        request |= {"serializable": True} if is_local else {}
         while True:
             try:
                 reply = await self._gateway.call("kv/range", request)

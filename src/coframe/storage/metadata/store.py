@@ -56,7 +56,7 @@ class Transaction:
 
 
 class MetadataStore(ABC):
-    """Every operation but ``get_local`` is linearizable. ``UnavailableError`` means that its outcome is unknown."""
+    """Every operation but the local reads is linearizable. ``UnavailableError`` means that its outcome is unknown."""
 
     fence: Mapping[str, bytes | None] = MappingProxyType({})
     """Values that every transaction also expects. Once one has changed, transactions raise ``UnavailableError``."""
@@ -68,6 +68,10 @@ class MetadataStore(ABC):
     async def get_local(self, key: str) -> bytes | None:
         """Like ``get``, but from this node's replica, which may lag. It costs no round trip to another node."""
         return await self.get(key)
+
+    async def get_local_range(self, key_range: KeyRange) -> dict[str, bytes]:
+        """Return one snapshot of ``key_range`` from this node's replica, which may lag."""
+        return await self._read_range(key_range)
 
     async def read_change_token(self) -> object:
         """Return a value that equals an earlier result only if no write has committed since."""
