@@ -5,6 +5,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
+from coframe.node.rounds import sum_transfer
 from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.injection import replace_attributes
@@ -62,6 +63,15 @@ def test_standby_imports_the_sum_if_most_verdicts_arrive_just_before_the_loss():
     assert violation is None
     counts = [event.fields["delta_count"] for event in world.trace if event.name == "sum_imported"]
     assert sum(counts) > len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
+
+
+def test_standby_reads_a_few_payloads_instead_of_their_larger_sum(monkeypatch):
+    monkeypatch.setattr(sum_transfer, "MIN_IMPORTED_DELTA_COUNT", len(BEHAVIORS) + 1)
+    world = World(0, 3)
+    _, violation, added_count = run_takeover(world, "abc", 40)
+    assert violation is None
+    assert "sum_imported" not in get_first_times(world)
+    assert added_count >= HONEST_COUNT
 
 
 def create_world_with_wrong_survivor() -> World:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import structlog
 
 from coframe.aggregation.partial_sum import KEYED_CHECKSUM_MODULUS
-from coframe.concurrency.tasks import run_until_first, start_task
+from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.node.http_buffers import receive_buffer
@@ -24,16 +24,20 @@ from coframe.node.rounds.checking_regions import CheckerSelection, select_evalua
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.protocol.attestations import SumChecksum
-from coframe.protocol.encoding import Bytes, Count, Digest, Message
+from coframe.protocol.encoding import Bytes, Count, Digest, Message, PositiveCount, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Submission, Verdict
 from coframe.protocol.signatures import Signed
+from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 SUM_CHECKSUM_PATH = "/sum-checksum"
 SUM_EXPORT_PATH = "/sum-export"
-MIN_NEW_DELTA_COUNT = 16  # A dense sum has the size of 7 to 10 compact payloads.
+MIN_IMPORTED_DELTA_COUNT = 8  # A dense sum has the size of 7 to 10 compact payloads.
+MIN_NEW_DELTA_COUNT = 2 * MIN_IMPORTED_DELTA_COUNT
+# A connection carries at most 4 MB in a round trip, Linux's default send buffer. That is 130 Mbit/s at 250 ms.
+DISTANT_PART_COUNT = 6
 POLL_INTERVAL_S = FAILURE_TIMEOUT_S
 
 logger = structlog.get_logger()
@@ -48,6 +52,8 @@ class ExportRequest(Message, frozen=True):
     round_number: Count
     deltas: dict[str, Measurements]
     node_indices: tuple[Count, ...]  # They hold the deltas. The first adds the others' sums, so that one sum is sent.
+    part_index: Count = 0  # The reply has this part of the export's bytes.
+    part_count: PositiveCount = 1
 
 
 class RegionChecksum(NamedTuple):
@@ -71,6 +77,7 @@ class SumTransfer:
         self._keys, self._control, self._peers, self._checkers = keys, control, peers, checkers
         self._table, self._accumulator = table, accumulator
         self._checksums: dict[str, RegionChecksum] = {}  # By region.
+        self._exports: TaskCache[bytes, Bytes] = TaskCache(1)
         (self._stripe,) = accumulator.context.split_stripes(1)
         accumulator.fetch_sum = self._fetch_sum
 
@@ -81,6 +88,13 @@ class SumTransfer:
         return self._keys.signer.sign_message(message)
 
     async def export_sum(self, request: ExportRequest) -> Bytes:
+        """The requests for all parts share one export."""
+        key = encode_message([request.deltas, request.node_indices])
+        export = memoryview(await self._exports.get_result(key, partial(self._compute_export, request)))
+        part_size = -(-len(export) // request.part_count)
+        return export[request.part_index * part_size :][:part_size]
+
+    async def _compute_export(self, request: ExportRequest) -> Bytes:
         """This node's region holds the payloads by which ``request`` differs from its sum, and the standby does not."""
         shares: dict[int, list[Submission]] = {index: [] for index in request.node_indices}
         for submission in self._list_submissions(request.deltas):
@@ -99,13 +113,21 @@ class SumTransfer:
 
         return await asyncio.to_thread(export_sum)
 
-    async def _fetch_export(self, submissions: Sequence[Submission], node_indices: tuple[int, ...]) -> Bytes:
+    async def _fetch_export(
+        self, submissions: Sequence[Submission], node_indices: tuple[int, ...], part_count: int = 1
+    ) -> Bytes:
         deltas = {item.participant: item.verdict.measurements for item in submissions if item.verdict.measurements}
-        request = ExportRequest(self._table.round_number, deltas, node_indices)
+
+        parts: list[Bytes] = [b""] * part_count
+
+        async def receive_part(part_index: int) -> None:
+            request = ExportRequest(self._table.round_number, deltas, node_indices, part_index, part_count)
+            async with self._control.open_reply(node_indices[0], SUM_EXPORT_PATH, request) as response:
+                parts[part_index] = await receive_buffer(response)
 
         async def receive_export() -> Bytes:
-            async with self._control.open_reply(node_indices[0], SUM_EXPORT_PATH, request) as response:
-                return await receive_buffer(response)
+            await run_tasks(map(receive_part, range(part_count)))
+            return parts[0] if part_count == 1 else b"".join(parts)
 
         return await run_until_first(receive_export(), *map(self._peers.wait_for_loss, node_indices))
 
@@ -154,7 +176,7 @@ class SumTransfer:
             (checksum, available[source])
             for region, checksum in self._checksums.items()
             for source in self._checksums.keys() & available.keys() - {region}
-            if not missing_sites.isdisjoint(checksum.deltas)
+            if len(checksum.deltas) >= MIN_IMPORTED_DELTA_COUNT and not missing_sites.isdisjoint(checksum.deltas)
         ]
         if pairs:
             self._checksums.clear()
@@ -180,7 +202,7 @@ class SumTransfer:
         payload_bytes = sum(submission.payload.size for submission in submissions)
         timeout_s = FAILOVER_S + self._peers.get_health_view().estimate_link_time_s(node_indices[0], payload_bytes)
         async with asyncio.timeout(timeout_s):
-            exports = [await self._fetch_export(submissions, node_indices)]
+            exports = [await self._fetch_export(submissions, node_indices, DISTANT_PART_COUNT)]
         compute = partial(self._accumulator.partial_sum.compute_export_checksum, exports, bytes.fromhex(expected.key))
         if (checksum := await asyncio.to_thread(compute)) != expected.checksum:
             raise IntegrityError(
