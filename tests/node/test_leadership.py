@@ -50,7 +50,7 @@ async def test_failed_transfer_is_repeated_during_one_stall(tmp_path, monkeypatc
 
 @pytest.mark.parametrize(
     ("leader_index", "lost_nodes", "expected"),
-    [(4, set(), 0), (0, set(), None), (2, set(), None), (4, {0, 1}, None), (2, {3, 4}, None), (4, {0}, 1)],
+    [(4, set(), 0), (0, set(), None), (2, set(), None), (4, {0, 1}, 2), (2, {3, 4}, None), (4, {0}, 1)],
 )
 def test_leadership_leaves_only_a_much_more_remote_node(leader_index, lost_nodes, expected):
     round_trips_ms = {"ab": 70, "ac": 150, "bc": 250}

@@ -23,7 +23,7 @@ from coframe.storage.metadata.gateway import EtcdGateway
 
 MAX_STALL_ATTEMPT_COUNT = 3  # etcd refuses writes during each.
 PLACEMENT_INTERVAL_S = 2 * FAILURE_TIMEOUT_S  # The same node must be the better leader at two checks in a row.
-MIN_LATENCY_GAIN = 1.5  # A transfer stops all writes for two round trips, so a smaller factor does not repay it.
+MIN_LATENCY_GAIN = 1.1  # A transfer stops all writes for two round trips, which a smaller gain does not repay.
 MIN_LATENCY_GAIN_S = 0.03
 
 logger = structlog.get_logger()
