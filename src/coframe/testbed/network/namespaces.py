@@ -1,6 +1,6 @@
 """Network namespaces, each with a TUN device as its only route to the others. The machine's network is not changed.
 
-Namespace 0 is the runner's, and each region has another. Namespace N has the addresses 10.77.N.0/24.
+Namespace 0 is the runner's, and each region has another. Namespace N has the addresses 10.93.N.0/24.
 """
 
 import ctypes
@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from coframe.protocol.errors import CoframeError
 
-RUNNER_HOST = "10.77.0.100"
+RUNNER_HOST = "10.93.0.100"
 MAX_PACKET_BYTES = 32 << 10  # With segmentation offload. A loss drops a whole packet.
 _CLONE_NEWNET = 0x40000000
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
@@ -34,7 +34,7 @@ def get_namespace_index(regions: Sequence[str], region: str) -> int:
 
 
 def get_node_host(regions: Sequence[str], node_index: int) -> str:
-    return f"10.77.{get_namespace_index(regions, regions[node_index])}.{node_index + 1}"
+    return f"10.93.{get_namespace_index(regions, regions[node_index])}.{node_index + 1}"
 
 
 def _check_result(result: int) -> None:
