@@ -33,6 +33,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogSegment, LogUpdate, WitnessReport, check_segment
 from coframe.protocol.rounds import Revision, RoundReport
 from coframe.protocol.signatures import Signature, Signed
+from coframe.protocol.snapshots import list_source_blobs, list_update_chain
 from coframe.protocol.trust import TrustRoot
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
@@ -102,6 +103,25 @@ class Backup:
     def __init__(self, directory: Path, manifest: BackupManifest | None = None) -> None:
         self.directory = directory
         self.manifest = manifest or _read_manifest(directory / MANIFEST_NAME)
+        history = self.manifest.history
+        self._revisions = {signed.message.number: signed.message for signed in history.revisions}
+        self._lost_rounds = {item.message.round_number for item in history.results if is_round_lost(item.message)}
+
+    def list_weight_sources(self, revision: Revision) -> list[BlobRef]:
+        """Return the snapshot and the updates that give the weights of ``revision``, or else those weights."""
+        chain = list_update_chain(self._revisions, revision)
+        return list_source_blobs(chain, self._lost_rounds) or [revision.weights]
+
+    def list_weight_files(self, revision: Revision) -> list[BlobRef]:
+        """Return the blobs from which a restore gets the weights of ``revision``."""
+        has_weights = get_blob_path(self.directory, revision.weights).exists()
+        return [revision.weights] if has_weights else self.list_weight_sources(revision)
+
+    def list_required_revisions(self) -> list[Revision]:
+        """Return the genesis, and the base and best revisions of the next round."""
+        last_report = self.read_last_report()
+        best_revision = self._revisions[last_report.best_revision if last_report else 0]
+        return [self._revisions[0], self.get_base_revision(), best_revision]
 
     def read_blob(self, blob: BlobRef) -> bytes:
         return _read_verified_blob(self.directory, blob)
@@ -123,8 +143,7 @@ class Backup:
     def list_required_blobs(self) -> list[BlobRef]:
         """Return the blobs without which a restored pool could not run its next round."""
         history, settings, last_report = self.manifest.history, self.manifest.settings, self.read_last_report()
-        numbers = [0, self.get_base_revision().number, last_report.best_revision if last_report else 0]
-        blobs = [history.revisions[number].message.weights for number in numbers]
+        blobs = [blob for revision in self.list_required_revisions() for blob in self.list_weight_files(revision)]
         if last_report and last_report.revision and last_report.revision.update:
             blobs.append(last_report.revision.update)  # The next round's momentum.
         if last_report and not is_round_lost(history.results[-1].message):
@@ -229,36 +248,36 @@ class _BlobCopier:
         is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
         return is_expired or await is_absent_from_majority(self._client, blob)
 
-    async def _fetch_blob(self, blob: BlobRef) -> bytearray | None:
+    async def _fetch_blob(self, blob: BlobRef, path: Path) -> bool:
         """While a node is down, the download of each deleted blob would take the retry timeout, so only one does."""
         if self._has_timed_out and await self._is_blob_deleted(blob):
-            return None
+            return False
         try:
-            return await self._client.download_blob(blob)
+            await self._client.download_file(blob, path, is_durable=True)
         except UnavailableError:
             if not await self._is_blob_deleted(blob):
                 raise
             self._has_timed_out = True
-            return None
+            return False
+        return True
 
     async def _download_blob(self, blob: BlobRef) -> bool:
         """Return False if the pool does not have ``blob``. That may be temporary, so the next run asks again."""
+        path = get_blob_path(self._directory, blob)
+        await asyncio.to_thread(create_directory, path.parent, PRIVATE_DIRECTORY_MODE)
         try:
-            data = await self._fetch_blob(blob)
+            is_saved = await self._fetch_blob(blob, path)
         except RefusalError as error:
             is_withheld = error.reason is Reason.FORBIDDEN and blob.kind is BlobKind.SUBMISSION  # From a later reader.
             if error.reason is not Reason.NOT_FOUND and not is_withheld:
                 raise
-            data = None
-        if data is None:
+            is_saved = False
+        if not is_saved:
             if blob.kind is BlobKind.SUBMISSION:
                 self.missing_submission_count += 1
             else:
                 self.missing_blobs.add(blob)
             return False
-        path = get_blob_path(self._directory, blob)
-        await asyncio.to_thread(create_directory, path.parent, PRIVATE_DIRECTORY_MODE)
-        await asyncio.to_thread(write_file_atomically, path, data, PRIVATE_FILE_MODE)
         self._record_verified(blob)
         return True
 
@@ -341,15 +360,24 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     configs = _list_revision_configs(history)
     # The new rounds come first, because retention may delete them. The random order spreads the scrub over all rounds.
     results = [*history.results[saved_count:], *random.sample(history.results[:saved_count], saved_count)]
+    revisions = (signed.message for signed in history.revisions)
+    rebuilt_revisions = [item for item in revisions if backup.list_weight_sources(item) != [item.weights]]
+    rebuilt_weights = {revision.weights for revision in rebuilt_revisions}
     for index, result in enumerate(results):
         await copier.save_required_blobs([result.message.report])
         report = decode_message(backup.read_blob(result.message.report), RoundReport)
-        await copier.save_blobs(report.list_blobs(), is_saved_round=result.message.round_number <= saved_count)
+        blobs = (blob for blob in report.list_blobs() if blob not in rebuilt_weights)
+        await copier.save_blobs(blobs, is_saved_round=result.message.round_number <= saved_count)
         configs.add(report.record.config)
         if on_progress is not None:
             on_progress(index + 1, len(results))
     for config in configs:
         await copier.save_config(config)
+    for revision in backup.list_required_revisions():  # The files of earlier runs were only sampled so far.
+        await copier.save_blobs(backup.list_weight_sources(revision))
+    for revision in rebuilt_revisions:
+        if not copier.missing_blobs.isdisjoint(backup.list_weight_sources(revision)):
+            await copier.save_blobs([revision.weights], is_saved_round=revision.round_number <= saved_count)
     await copier.save_required_blobs(backup.list_required_blobs())
     return len(copier.missing_blobs) + copier.missing_submission_count
 

@@ -23,7 +23,12 @@ from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.store import choose_at_rest_piece
 
 COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
+MAX_BUFFERED_BYTES = 2 << 30  # Unless one blob is larger.
 ARCHIVE_READ_CONCURRENCY = 4
+
+
+def _limit_concurrency(count: int, blobs: Sequence[BlobRef]) -> int:
+    return max(1, min(count, MAX_BUFFERED_BYTES // max([1, *(blob.size for blob in blobs)])))
 
 
 async def _find_archived_blobs(options: StorageOptions, blobs: Sequence[BlobRef]) -> set[BlobRef]:
@@ -37,7 +42,8 @@ async def _find_archived_blobs(options: StorageOptions, blobs: Sequence[BlobRef]
     async def is_object_intact(blob: BlobRef) -> bool:
         return sizes.get(format_key(blob)) == blob.size and await archive.read_blob(blob) is not None
 
-    return set(compress(blobs, await map_concurrently(is_object_intact, blobs, ARCHIVE_READ_CONCURRENCY)))
+    concurrency = _limit_concurrency(ARCHIVE_READ_CONCURRENCY, blobs)
+    return set(compress(blobs, await map_concurrently(is_object_intact, blobs, concurrency)))
 
 
 def _check_retention(backup: Backup, retention_round_count: int) -> None:
@@ -120,7 +126,7 @@ class BlobPlacement:
             for node_index in node_indices:
                 directories[node_index].store_piece(piece, data)
 
-        with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
+        with ThreadPoolExecutor(_limit_concurrency(COPY_THREAD_COUNT, self._blobs)) as executor:
             for index, _ in enumerate(executor.map(copy_blob, range(len(self._blobs)))):
                 if on_progress is not None:
                     on_progress(index + 1, len(self._blobs))

@@ -1,5 +1,6 @@
 """A typed client for the pool's HTTP API. It verifies the pool's signature on everything that it returns."""
 
+import asyncio
 import contextlib
 import os
 import time
@@ -39,7 +40,7 @@ from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TRUST_PATH, TrustChain, TrustRoot
-from coframe.storage.files import PRIVATE_FILE_MODE
+from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, fsync_files
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
 
@@ -250,7 +251,7 @@ class PoolClient:
 
         await self._download_intact_copy(blob, write_chunk)
 
-    async def download_file(self, blob: BlobRef, path: Path) -> None:
+    async def download_file(self, blob: BlobRef, path: Path, is_durable: bool = False) -> None:
         """Create the owner-only file ``path``, which appears only once its content is verified."""
         partial_path = path.with_name(f"{path.name}.{os.urandom(4).hex()}.partial")
         try:
@@ -261,7 +262,11 @@ class PoolClient:
                     file.write(chunk)
 
                 await self._download_intact_copy(blob, write_chunk)
+            if is_durable:
+                await asyncio.to_thread(fsync_files, [partial_path])
             partial_path.replace(path)
+            if is_durable:
+                await asyncio.to_thread(fsync_directory, path.parent)
         finally:
             partial_path.unlink(missing_ok=True)
 

@@ -14,7 +14,9 @@ from coframe.node.keys.key_store import KeyStore, open_key_store
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, load_settings, read_node_set, read_settings
+from coframe.node.state.ledger import Ledger
 from coframe.node.state.node_set import fence_worker
+from coframe.node.state.weight_rebuilder import WeightRebuilder
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.rounds import Revision
@@ -95,6 +97,7 @@ async def open_runtime(node_directory: Path) -> AsyncIterator[NodeRuntime]:
         AsyncExitStack() as stack,
     ):
         fence_worker(metadata, node_set)
+        blobs.rebuilder = WeightRebuilder(Ledger(metadata), blobs)
         key_store = await stack.enter_async_context(open_key_store(directory, settings.node_index, metadata))
         pool_id = key_store.keys.trust_root.pool_id
         yield NodeRuntime(

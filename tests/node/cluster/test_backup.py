@@ -72,15 +72,15 @@ async def test_next_backup_repairs_damaged_and_missing_files(pool, tmp_path, mon
     assert read_blobs(directory) == expected_blobs
 
     shutil.rmtree(directory / "blobs")
-    download_blob = client.download_blob
+    download_file = client.download_file
 
-    async def download_without_archive(blob):
+    async def download_without_archive(blob, path, is_durable):
         if blob.round_number == 1 and blob.kind is BlobKind.SUBMISSION:
             raise RefusalError(Reason.NOT_FOUND, "no node has the blob")
-        return await download_blob(blob)
+        await download_file(blob, path, is_durable)
 
     with monkeypatch.context() as patch:
-        patch.setattr(client, "download_blob", download_without_archive)
+        patch.setattr(client, "download_file", download_without_archive)
         missing_count = (await write_backup(client, directory))[1]
     assert missing_count == len(expected_blobs) - len(read_blobs(directory)) > backup_module.DOWNLOAD_CONCURRENCY
     assert (await write_backup(client, directory))[1] == 0
@@ -98,15 +98,15 @@ async def test_backup_restores_despite_a_damaged_delta_or_a_large_manifest(pool,
 
 async def test_stalled_backup_does_not_replace_a_newer_one(pool, tmp_path, monkeypatch):
     client, directory = pool.administrator, tmp_path / "backup"
-    has_stalled, may_continue, download_blob = asyncio.Event(), asyncio.Event(), client.download_blob
+    has_stalled, may_continue, download_file = asyncio.Event(), asyncio.Event(), client.download_file
 
-    async def stall_first_submission(blob):
+    async def stall_first_submission(blob, path, is_durable):
         if blob.kind is BlobKind.SUBMISSION and not has_stalled.is_set():
             has_stalled.set()
             await may_continue.wait()
-        return await download_blob(blob)
+        await download_file(blob, path, is_durable)
 
-    monkeypatch.setattr(client, "download_blob", stall_first_submission)
+    monkeypatch.setattr(client, "download_file", stall_first_submission)
     stalled = asyncio.create_task(write_backup(client, directory))
     await has_stalled.wait()
     await pool.run_round(2)

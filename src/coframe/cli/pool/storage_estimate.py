@@ -10,12 +10,14 @@ from coframe.formats import get_round_format
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.encoding import Message
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.snapshots import SNAPSHOT_INTERVAL
 from coframe.storage.blobs import Redundancy
 
 REPORT_BYTES = 25_000
 REPORT_BYTES_PER_SITE = 1500
 METADATA_BYTES_PER_ROUND = 4500
 ROSTER_BYTES_PER_SITE = 100
+FIXED_MODEL_COUNT = 4  # The genesis, and the base, best and new weights of a round.
 
 
 class StorageEstimate(Message, frozen=True):
@@ -23,7 +25,7 @@ class StorageEstimate(Message, frozen=True):
     node_bytes_per_round: int
     node_capacity_bytes: int | None  # None if the nodes' disks are on other machines.
     round_count: int | None
-    node_bytes_per_expired_round: int  # The revision and the report, which a retention window keeps.
+    node_bytes_per_expired_round: int  # The update, the report and a share of a snapshot.
     node_bytes_per_archived_round: int  # The metadata, and the roster if the membership changes in every round.
 
 
@@ -42,15 +44,16 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
     update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
     permanent_bytes = METADATA_BYTES_PER_ROUND + site_count * ROSTER_BYTES_PER_SITE
-    kept_bytes = 4 * weight_count + update_bytes + REPORT_BYTES + site_count * REPORT_BYTES_PER_SITE + permanent_bytes
+    revision_bytes = 4 * weight_count // SNAPSHOT_INTERVAL + update_bytes
+    kept_bytes = revision_bytes + REPORT_BYTES + site_count * REPORT_BYTES_PER_SITE + permanent_bytes
     round_bytes = round(site_count * estimate_submission_size(config) * node_share) + kept_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None
     if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):
         capacity_bytes = shutil.disk_usage(directory).free // node_count
     if capacity_bytes is None:
         return StorageEstimate(site_count, round_bytes, None, None, kept_bytes, permanent_bytes)
-    genesis_bytes = config.assets.size + 4 * weight_count
-    round_count = max(0, capacity_bytes - storage.effective_reserved_bytes - genesis_bytes) // round_bytes
+    fixed_bytes = config.assets.size + FIXED_MODEL_COUNT * 4 * weight_count
+    round_count = max(0, capacity_bytes - storage.effective_reserved_bytes - fixed_bytes) // round_bytes
     return StorageEstimate(site_count, round_bytes, capacity_bytes, round_count, kept_bytes, permanent_bytes)
 
 

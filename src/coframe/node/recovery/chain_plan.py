@@ -13,11 +13,13 @@ from coframe.node.recovery.inputs import list_supplied_weights, read_supplied_he
 from coframe.node.recovery.mode import RecoveryPlan
 from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, Ledger, RoundCarryover, RoundState
 from coframe.node.state.records import Records
+from coframe.node.state.weight_rebuilder import rebuild_weights
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, decode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import RecoveryNeeds
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult
+from coframe.protocol.snapshots import get_interval_start, list_update_chain
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.clock import get_unix_time_ms
@@ -120,13 +122,25 @@ class _WeightFinder:
         if revision.number < self._stored_count or revision.weights in self._supplied:
             return await has_blob(self._blobs, revision.weights)
         try:
-            data = await self._blobs.get(revision.weights)
+            data = await self._read_weights(revision)
         except ArchiveUnavailableError:
             raise
         except RefusalError:  # The nodes are not expected to have them, so one that is down must not block this.
             return False
         await self._blobs.put(revision.weights, data)  # They may be in the archive only.
         return True
+
+    async def _read_weights(self, revision: Revision) -> memoryview:
+        """The metadata lacks ``revision``, so the blob store cannot find the updates that lead to it."""
+        try:
+            return await self._blobs.get(revision.weights)
+        except ArchiveUnavailableError:
+            raise
+        except RefusalError:
+            interval = self._chain[get_interval_start(revision.number) : revision.number]
+            if len(chain := list_update_chain({item.number: item for item in interval}, revision)) == 1:
+                raise
+            return await rebuild_weights(self._blobs, chain)
 
     async def find_ancestor(self, number: int) -> Revision:
         """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""

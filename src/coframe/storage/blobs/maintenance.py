@@ -25,6 +25,7 @@ from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.background_reads import BackgroundReads, ReadKind, ReadPendingError
 from coframe.storage.blobs.content_scrubber import ContentScrubber
+from coframe.storage.blobs.derived_retention import DerivedRetention
 from coframe.storage.blobs.directory import parse_quarantined_name
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_disk_task
@@ -117,6 +118,7 @@ class Maintenance:
         self._repairer = Repairer(store, self._throttle)
         self._archiver = Archiver(store, store.archive, self._throttle) if store.archive else None
         self._content_scrubber = ContentScrubber(store, self._throttle)
+        self._derived = DerivedRetention(store, self._archiver)
         self._progress: PoolProgress | None = None
         self._checks = RoundChecks()
         self._reads = BackgroundReads()
@@ -544,10 +546,10 @@ class Maintenance:
     ) -> None:
         if (blobs := await self._list_named_blobs(round_number, inventory, check)) is None:
             return
-        blobs |= {blob for blob in progress.blobs_in_use if inventory.holdings.get(blob)}
-        ended = EndedRound(
-            round_number, blobs, await run_disk_task(self._directory.list_pieces, round_number), progress
-        )
+        replaceable_blobs = await self._derived.find_replaceable_blobs(round_number, inventory, check)
+        blobs = blobs - replaceable_blobs | {blob for blob in progress.blobs_in_use if inventory.holdings.get(blob)}
+        own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
+        ended = EndedRound(round_number, blobs, own_pieces, progress, replaceable_blobs)
         for piece in ended.list_obsolete_pieces():
             await run_disk_task(self._directory.delete_piece, piece)
         if ended.is_expired:
@@ -564,7 +566,8 @@ class Maintenance:
             self._checks.schedule_routine_check(round_number)
         kept_blobs = ended.select_kept_blobs(current, archived_blobs, inventory)
         await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
-        await self._restore_evicted_blobs(archived_blobs & progress.blobs_in_use, inventory, check)
+        restorable_blobs = archived_blobs | replaceable_blobs
+        await self._restore_evicted_blobs(restorable_blobs & progress.blobs_in_use, inventory, check)
 
         is_suspect, is_evictable = round_number in self._checks.suspect_rounds, self._check_eviction(ended)
         plan = ended.plan_round(
@@ -680,7 +683,7 @@ class Maintenance:
         return await self._catalog.get_progress()
 
     async def _restore_evicted_blobs(self, blobs: set[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
-        """A revert makes evicted weights the base again, and its round must not depend on the archive."""
+        """A revert makes evicted or deleted weights the base again, and its round must not depend on the archive."""
         for blob in blobs:
             if not inventory.holdings[blob]:
                 try:

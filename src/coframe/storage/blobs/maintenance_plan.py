@@ -1,6 +1,6 @@
 """What maintenance checks, deletes, repairs and evicts. All functions are pure; ``maintenance.py`` executes them."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -47,7 +47,12 @@ def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_ro
     rounds += [blob.round_number for blob in previous.reference_payloads - progress.reference_payloads]
     last_round = 0 if local_round_count is None else progress.ended_round_number
     changed_blobs = previous.blobs_in_use ^ progress.blobs_in_use
-    return rounds + [blob.round_number for blob in changed_blobs if blob.round_number <= last_round]
+    rounds += [blob.round_number for blob in changed_blobs if blob.round_number <= last_round]
+    return rounds + [  # Weights that can be rebuilt are stored only while they are in use.
+        blob.round_number
+        for blob in changed_blobs
+        if blob.kind is BlobKind.REVISION and last_round < blob.round_number <= progress.ended_round_number
+    ]
 
 
 def list_excess_reports(report_bytes: Mapping[int, int], progress: PoolProgress, max_bytes: int) -> list[int]:
@@ -80,6 +85,7 @@ class EndedRound:
     blobs: set[BlobRef]  # The report, what it names, and what the next round needs.
     own_pieces: list[Piece]
     progress: PoolProgress
+    replaceable_blobs: Set[BlobRef] = frozenset()  # Other blobs replace these, so the archive needs no copy.
 
     @property
     def age(self) -> int:
@@ -128,7 +134,8 @@ class EndedRound:
         The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep. Another
         node may have evicted its pieces early. It does not restore those, so they do not count as missing.
         """
-        unarchived_blobs, blobs_in_use = kept_blobs - archived_blobs, self.progress.blobs_in_use
+        unarchived_blobs = kept_blobs - archived_blobs - self.replaceable_blobs
+        blobs_in_use = self.progress.blobs_in_use
         readable_blobs = select_readable_blobs(kept_blobs, inventory)
 
         def is_local(blob: BlobRef) -> bool:

@@ -14,7 +14,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.archive import open_archive
-from coframe.storage.blobs.archive_reader import ArchiveReader
+from coframe.storage.blobs.derived_blobs import BlobRebuilder
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
@@ -27,11 +27,13 @@ from coframe.storage.blobs.placement import REGIONAL_SIZE_FACTOR, has_distant_re
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.segment_exchange import SegmentExchange
 from coframe.storage.blobs.service import serve_peer_port
+from coframe.storage.blobs.shared_reader import SharedReader
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.unreadable_blobs import UnreadableBlobs
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 
 CAPACITY_TIMEOUT_S = 2.0
+ARCHIVE_READ_COUNT = 8  # Concurrent ones.
 FETCH_RETRY_POLICY = RetryPolicy(1.0)
 # A publication waits for the hash of the weights, and then for their write.
 HASHED_BYTES_PER_THREAD = 8 << 20
@@ -65,7 +67,9 @@ class BlobStore:
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
         self.unreadable_blobs = UnreadableBlobs(directory)
-        self.archive_reader = ArchiveReader(self.archive) if self.archive else None
+        self.archive_reader = SharedReader(self.archive.read_blob, ARCHIVE_READ_COUNT) if self.archive else None
+        self.rebuilder: BlobRebuilder | None = None
+        self._derived_reader = SharedReader(self._rebuild_blob, 1)  # Each takes a core, and the blob's size in memory.
         self._network = network
         self._replicator = Replicator(self.peers)
         self._exchange = SegmentExchange(self.peers, self.working_copies)
@@ -80,6 +84,7 @@ class BlobStore:
     async def __aexit__(self, *_: object) -> None:
         if self.archive_reader is not None:
             await self.archive_reader.close()
+        await self._derived_reader.close()
         await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
         await self._exchange.close()
         await self._replicator.close()
@@ -106,7 +111,7 @@ class BlobStore:
 
     async def get(self, blob: BlobRef) -> memoryview:
         """Return the verified content, read-only. Its memory is reused after the last reference is dropped."""
-        data = await run_disk_task(self._read_local_blob, blob)
+        data = await self.read_local_blob(blob)
         if data is None:
             data, is_evicted = await self._fetch_blob(blob)
             if blob.kind is not BlobKind.SUBMISSION and not is_evicted:
@@ -135,10 +140,14 @@ class BlobStore:
             raise UnavailableError(f"this node no longer has a full copy of the {blob.kind} blob {blob.digest}")
         return block
 
-    async def read_blob(self, blob: BlobRef) -> memoryview:
+    async def read_blob(self, blob: BlobRef, may_rebuild: bool = True) -> memoryview:
         """Like ``get``, but never keeps a local copy."""
-        data = await run_disk_task(self._read_local_blob, blob)
-        return (await self._fetch_blob(blob))[0] if data is None else data
+        data = await self.read_local_blob(blob)
+        return (await self._fetch_blob(blob, may_rebuild))[0] if data is None else data
+
+    async def read_local_blob(self, blob: BlobRef) -> memoryview | None:
+        """Return the verified content in private memory, or None unless this node has an intact full copy."""
+        return await run_disk_task(self._read_local_blob, blob)
 
     async def get_upload_offset(self, upload_id: str) -> int:
         """Return the offset at which the upload can resume, on any node."""
@@ -223,23 +232,33 @@ class BlobStore:
         """Return the piece with the most data shards that a write of ``blob`` may use."""
         return self.get_at_rest_piece(blob) if self.options.redundancy is Redundancy.CODED else Piece(blob, FULL_COPY)
 
-    async def _fetch_blob(self, blob: BlobRef) -> tuple[memoryview, bool]:
+    async def _fetch_blob(self, blob: BlobRef, may_rebuild: bool = True) -> tuple[memoryview, bool]:
         """Also return whether only the archive has the blob."""
         try:
             return await fetch_blob(self.peers, blob), False
-        except RefusalError as error:
-            if self.archive_reader is not None:
-                # The nodes may have failed only briefly, and a blob that they hold must not wait for a silent archive.
-                retries = [] if error.reason is Reason.NOT_FOUND else [self._repeat_fetch(blob)]
-                data, is_evicted = await run_until_first(_read_evicted_blob(self.archive_reader, blob), *retries)
-                if data is not None:
-                    return data, is_evicted
-            if blob.round_number and (self.archive is not None or isinstance(error, CorruptBlobError)):
-                with suppress(RefusalError):
-                    await run_disk_task(self.unreadable_blobs.add_blob, blob)
-            if blob.round_number and error.reason is Reason.NOT_FOUND:
-                raise AbsentRoundBlobError(error.reason, error.message) from error
-            raise
+        except RefusalError as fetch_error:
+            error = fetch_error
+        if may_rebuild and blob.kind is BlobKind.REVISION:
+            try:
+                if (data := await self._derived_reader.read_blob(blob)) is not None:
+                    return data, False
+            except RefusalError as rebuild_error:  # The blob is absent only if a source is known to be absent too.
+                error = rebuild_error if error.reason is Reason.NOT_FOUND else error
+        if self.archive_reader is not None:
+            # The nodes may have failed only briefly, and a blob that they hold must not wait for a silent archive.
+            retries = [] if error.reason is Reason.NOT_FOUND else [self._repeat_fetch(blob)]
+            data, is_evicted = await run_until_first(_read_evicted_blob(self.archive_reader, blob), *retries)
+            if data is not None:
+                return data, is_evicted
+        if blob.round_number and (self.archive is not None or isinstance(error, CorruptBlobError)):
+            with suppress(RefusalError):
+                await run_disk_task(self.unreadable_blobs.add_blob, blob)
+        if blob.round_number and error.reason is Reason.NOT_FOUND:
+            raise AbsentRoundBlobError(error.reason, error.message) from error
+        raise error
+
+    async def _rebuild_blob(self, blob: BlobRef) -> memoryview | None:
+        return None if self.rebuilder is None else await self.rebuilder.rebuild_blob(blob)
 
     async def _repeat_fetch(self, blob: BlobRef) -> tuple[memoryview | None, bool]:
         await asyncio.sleep(FETCH_RETRY_POLICY.initial_delay_s)
@@ -270,7 +289,7 @@ class BlobStore:
         return True
 
 
-async def _read_evicted_blob(reader: ArchiveReader, blob: BlobRef) -> tuple[memoryview | None, bool]:
+async def _read_evicted_blob(reader: SharedReader, blob: BlobRef) -> tuple[memoryview | None, bool]:
     return await reader.read_blob(blob), True
 
 

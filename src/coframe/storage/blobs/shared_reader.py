@@ -1,29 +1,27 @@
-"""Reads of evicted blobs, which can take longer than the requests that ask for them."""
+"""Reads of evicted or derived blobs, which can take longer than the requests that ask for them."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractContextManager, nullcontext
 
 from coframe.concurrency.tasks import start_task
 from coframe.protocol.blobs import BlobRef
-from coframe.storage.blobs.archive import Archive
 
-CONCURRENT_READ_COUNT = 8
 RESULT_LIFETIME_S = 30.0
 
 
-class ArchiveReader:
+class SharedReader:
     """A read continues after its caller is cancelled, and the newest result stays in memory for a repeated request."""
 
-    def __init__(self, archive: Archive) -> None:
+    def __init__(self, read_blob: Callable[[BlobRef], Awaitable[memoryview | None]], concurrent_count: int) -> None:
         self.apply_backoff: Callable[[], AbstractContextManager[None]] = nullcontext  # Entered for each read.
-        self._archive = archive
-        self._permits = asyncio.Semaphore(CONCURRENT_READ_COUNT)
+        self._read_blob = read_blob
+        self._permits = asyncio.Semaphore(concurrent_count)
         self._tasks: dict[BlobRef, asyncio.Task[memoryview | None]] = {}
         self._results: dict[BlobRef, memoryview] = {}  # At most one.
 
     async def read_blob(self, blob: BlobRef) -> memoryview | None:
-        """Return the verified content, or None if the object is missing or corrupt."""
+        """Return the verified content, or None if it is missing or corrupt."""
         if blob in self._results:
             return self._results[blob]
         if blob not in self._tasks:
@@ -40,7 +38,7 @@ class ArchiveReader:
     async def _read_and_keep(self, blob: BlobRef) -> memoryview | None:
         try:
             with self.apply_backoff():
-                data = await self._archive.read_blob(blob)
+                data = await self._read_blob(blob)
             if data is not None:
                 self._results.clear()
                 self._results[blob] = data
