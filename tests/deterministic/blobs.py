@@ -66,7 +66,8 @@ class SimulatedBlobStore:
                     self._disks.store_blob(world.nodes[index], blob, data)
                     stored.add(index)
 
-    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
+    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes, is_derived: bool = False) -> BlobRef:
+        """It rebuilds no blob, so it waits for the write of a derived one too."""
         if kind is BlobKind.RECORD and self._host.record_delay_s:
             await asyncio.sleep(self._host.record_delay_s)
         await self._use_disk(self._host.write_delay_s)

@@ -30,6 +30,11 @@ def is_snapshot(revision: Revision, base_weights: BlobRef) -> bool:
     )
 
 
+def will_be_snapshot(number: int, round_number: int, base_revision: int, base_weights: BlobRef) -> bool:
+    """Decide for a new revision, from what its round's record has. Converted base weights belong to that round."""
+    return base_revision < get_interval_start(number) or base_weights.round_number == round_number
+
+
 def list_update_chain(revisions: Mapping[int, Revision], revision: Revision) -> list[Revision]:
     """Return a snapshot, and then each revision whose update leads from it to ``revision``."""
     chain = [revision]

@@ -19,7 +19,7 @@ from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
 from coframe.replay.history_checks import is_blob_missing
-from coframe.replay.sources import BlobSource
+from coframe.replay.sources import BlobSource, PoolSource
 from coframe.replay.worker import ReplayWorker, read_submission
 
 MEMORY_PER_THREAD = 1 << 30  # Ample for a worker process with a model of 20 million parameters.
@@ -69,6 +69,7 @@ class Recomputer:
     ) -> None:
         self.read_blob = read_blob
         self.thread_count = thread_count or _choose_thread_count()
+        self.reads_from_pool = isinstance(source, PoolSource)
         self._source = source
         self._executor = ThreadPoolExecutor(self.thread_count)
         self._blob_cache: TaskCache[BlobRef, Bytes] = TaskCache(CACHED_BLOB_COUNT)

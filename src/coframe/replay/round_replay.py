@@ -20,6 +20,7 @@ from coframe.protocol.rounds import (
     Verdict,
     select_accepted,
 )
+from coframe.protocol.snapshots import is_snapshot
 from coframe.replay.history_checks import locate_errors, require_equal
 from coframe.replay.pool_history import is_recomputable
 from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation
@@ -117,9 +118,10 @@ async def _recompute_revision(
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, finished.weights.data.cast("B"))
     revision = get_round_format(record.version).records.build_revision(record, accepted, update_blob, weights_blob)
     require_equal("the revision", report.revision, revision)
-    # The stored copies, which sites download, must be intact too.
+    # The stored copies, which sites download, must be intact too. A node would only rebuild the other weights.
     await recomputer.read_blob(update_blob)
-    await recomputer.read_cached_blob(weights_blob)
+    is_stored = not recomputer.reads_from_pool or is_snapshot(revision, record.base_weights)
+    await recomputer.read_cached_blob(weights_blob, None if is_stored else finished.weights.data.cast("B"))
     return revision.number if finished.is_new_best else record.best_revision
 
 

@@ -470,10 +470,16 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
             await pool.enroll_sites("a")
             previous, _ = await write_backup(pool.administrator, backup_directory)
             await pool.run_round(1)
-            weights = (await pool.administrator.get_head()).message.weights
-            for path in list(pool_path.rglob(f"*{weights.digest}*")):
-                path.unlink()
-            with pytest.raises(CoframeError, match=f"could not be restored.*{weights.digest}"):
+            head = (await pool.administrator.get_head()).message
+
+            async def has_stored_weights() -> bool:
+                return any(pool_path.rglob(f"*{head.weights.digest}*"))
+
+            await wait_until(has_stored_weights)
+            for blob in (head.update, head.weights):  # The update would rebuild the weights.
+                for path in list(pool_path.rglob(f"*{blob.digest}*")):
+                    path.unlink()
+            with pytest.raises(CoframeError, match=f"could not be restored.*{head.update.digest}"):
                 await write_backup(pool.administrator, backup_directory)
         assert Backup(backup_directory).manifest == previous
         async with LocalCluster(pool_path):  # The site returns the weights to the recovery.

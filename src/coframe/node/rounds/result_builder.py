@@ -32,7 +32,8 @@ from coframe.protocol.encoding import Bytes, Message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.organizations import find_quorum_shortfall
-from coframe.protocol.rounds import Refusal, RefusedAttempt
+from coframe.protocol.rounds import Refusal, RefusedAttempt, RoundRecord
+from coframe.protocol.snapshots import will_be_snapshot
 from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -44,19 +45,22 @@ logger = structlog.get_logger()
 
 class ResultReply(Message, frozen=True):
     ending: SignedEnding
-    is_stored: bool  # Whether the node has every blob that ``ending`` names. A full disk does not void its result.
+    is_stored: bool  # Whether the node has the report, the update and any snapshot. A full disk voids no result.
 
 
 class _RoundBlobs:
     """Stores blobs on this node, and notes whether any write was refused."""
 
-    def __init__(self, blobs: BlobStore, round_number: int) -> None:
-        self._blobs, self._round_number = blobs, round_number
+    def __init__(self, blobs: BlobStore, record: RoundRecord) -> None:
+        self._blobs, self._round_number = blobs, record.round_number
+        self._is_snapshot = will_be_snapshot(
+            record.parent_revision + 1, record.round_number, record.base_revision, record.base_weights
+        )
         self.is_stored = True
 
-    async def store_blob(self, kind: BlobKind, data: Bytes) -> BlobRef:
+    async def store_blob(self, kind: BlobKind, data: Bytes, is_derived: bool = False) -> BlobRef:
         try:
-            return await self._blobs.put_local(kind, self._round_number, data)
+            return await self._blobs.put_local(kind, self._round_number, data, is_derived)
         except RefusalError as error:
             logger.warning("result_not_stored", round=self._round_number, error=str(error))
             self.is_stored = False
@@ -64,7 +68,7 @@ class _RoundBlobs:
 
     async def store_revision(self, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:
         store_blob = partial(self.store_blob, BlobKind.REVISION)
-        return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B")))
+        return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B"), not self._is_snapshot))
 
 
 def _add_unsaved_slots(attempts: Sequence[RefusedAttempt], slots: Sequence[Slot]) -> list[RefusedAttempt]:
@@ -127,7 +131,7 @@ class ResultBuilder:
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
         active, state, submissions, accepted = sealed
         context, gates = active.accumulator.context, active.config.gates
-        store = _RoundBlobs(self._runtime.blobs, plan.round_number)
+        store = _RoundBlobs(self._runtime.blobs, active.record)
         rules = get_round_format(active.record.version).combining
         verdicts = {submission.participant: submission.verdict for submission in submissions}
         attempts_task = start_task(self._list_attempts(sealed))

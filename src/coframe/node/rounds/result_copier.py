@@ -14,6 +14,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Message, decode_message
 from coframe.protocol.rounds import Revision
+from coframe.protocol.snapshots import will_be_snapshot
 from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
@@ -58,6 +59,9 @@ class ResultCopier:
             base_weights = np.frombuffer(await self._blobs.get(copy.base_weights), "<i4")
         update = await self._blobs.read_blob(revision.update)
         store_blob = partial(self._blobs.put_local, BlobKind.REVISION, revision.round_number)
+        is_snapshot = will_be_snapshot(
+            revision.number, revision.round_number, revision.base_revision, copy.base_weights
+        )
 
         async def store_weights() -> BlobRef:
             weights = np.frombuffer(allocate_buffer(base_weights.nbytes), np.int32)
@@ -65,7 +69,7 @@ class ResultCopier:
             await asyncio.to_thread(codec.apply_update, base_weights, update, weights)
             if is_fault_injected(InjectedFault.WRONG_SUM):
                 weights[0] ^= 1
-            return await store_blob(weights.data.cast("B"))
+            return await store_blob(weights.data.cast("B"), not is_snapshot)
 
         weights, _ = await asyncio.gather(store_weights(), store_blob(update))
         return weights

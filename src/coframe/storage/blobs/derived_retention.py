@@ -33,6 +33,16 @@ class DerivedRetention(NamedTuple):
             return set()
         return {derivation.blob}
 
+    async def select_unwritten_blobs(self, blobs: set[BlobRef], inventory: Inventory) -> set[BlobRef]:
+        """Return the derived ``blobs`` that this node is probably still writing, which a repair would fetch again."""
+        directory, unwritten = self.store.directory, set[BlobRef]()
+        for blob in (blob for blob in blobs if directory.node_index not in inventory.holdings[blob]):
+            is_writing = await run_disk_task(directory.has_active_transfers, blob.round_number)
+            own_codes = await run_disk_task(directory.list_codes, blob)  # The write may have ended since the listing.
+            if is_writing or own_codes:
+                unwritten.add(blob)
+        return unwritten
+
     async def _is_durable(self, blob: BlobRef) -> bool:
         """A source on this node's disk is as durable as the copy that it replaces there."""
 

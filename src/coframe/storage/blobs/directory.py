@@ -223,8 +223,9 @@ class PieceDirectory:
                 if is_idle and int(name.partition("-")[0]) <= last_ended_round:
                     path.unlink()
 
-    def has_active_transfers(self) -> bool:
-        return bool(list_names(self.partial_directory))
+    def has_active_transfers(self, round_number: int | None = None) -> bool:
+        prefix = "" if round_number is None else f"{round_number}-"
+        return any(name.startswith(prefix) for name in list_names(self.partial_directory))
 
     def delete_quarantined_pieces(self, names: Iterable[str]) -> None:
         for name in names:

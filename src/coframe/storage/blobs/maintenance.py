@@ -547,7 +547,10 @@ class Maintenance:
         if (blobs := await self._list_named_blobs(round_number, inventory, check)) is None:
             return
         replaceable_blobs = await self._derived.find_replaceable_blobs(round_number, inventory, check)
-        blobs = blobs - replaceable_blobs | {blob for blob in progress.blobs_in_use if inventory.holdings.get(blob)}
+        unwritten_blobs = await self._derived.select_unwritten_blobs(replaceable_blobs, inventory)
+        check.is_work_left |= bool(unwritten_blobs)
+        blobs_in_use = progress.blobs_in_use - unwritten_blobs
+        blobs = blobs - replaceable_blobs | {blob for blob in blobs_in_use if inventory.holdings.get(blob)}
         own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
         ended = EndedRound(round_number, blobs, own_pieces, progress, replaceable_blobs)
         for piece in ended.list_obsolete_pieces():
@@ -566,8 +569,7 @@ class Maintenance:
             self._checks.schedule_routine_check(round_number)
         kept_blobs = ended.select_kept_blobs(current, archived_blobs, inventory)
         await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
-        restorable_blobs = archived_blobs | replaceable_blobs
-        await self._restore_evicted_blobs(restorable_blobs & progress.blobs_in_use, inventory, check)
+        await self._restore_evicted_blobs((archived_blobs | replaceable_blobs) & blobs_in_use, inventory, check)
 
         is_suspect, is_evictable = round_number in self._checks.suspect_rounds, self._check_eviction(ended)
         plan = ended.plan_round(

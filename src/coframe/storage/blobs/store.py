@@ -75,6 +75,7 @@ class BlobStore:
         self._exchange = SegmentExchange(self.peers, self.working_copies)
         self._receiver = UploadReceiver(self._replicator, self._exchange)
         self._path_tasks: dict[tuple[BlobRef, bool], asyncio.Task[bool]] = {}
+        self._derived_writes: dict[BlobRef, asyncio.Task[None]] = {}
         self._registration = ExitStack()
 
     async def __aenter__(self) -> Self:
@@ -85,7 +86,7 @@ class BlobStore:
         if self.archive_reader is not None:
             await self.archive_reader.close()
         await self._derived_reader.close()
-        await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
+        await asyncio.gather(*self._path_tasks.values(), *self._derived_writes.values(), return_exceptions=True)
         await self._exchange.close()
         await self._replicator.close()
         await self.peers.close()
@@ -102,11 +103,16 @@ class BlobStore:
         replication.mark_verified()
         await replication.run()
 
-    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
-        """Return once this node has a durable full copy."""
+    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes, is_derived: bool = False) -> BlobRef:
+        """Return once this node has a durable full copy, or with ``is_derived`` once its write has begun."""
         thread_count = min(1 + memoryview(data).nbytes // HASHED_BYTES_PER_THREAD, MAX_HASHING_THREAD_COUNT)
         blob = await run_compute_task(describe_blob, kind, round_number, data, thread_count)
-        await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data)
+        store_copy = partial(run_disk_task, self.directory.store_piece, Piece(blob, FULL_COPY), data)
+        if not is_derived:
+            await store_copy()
+        elif blob not in self._derived_writes:  # If the write fails, a read rebuilds the blob.
+            self._derived_writes[blob] = start_task(store_copy())
+            self._derived_writes[blob].add_done_callback(lambda _: self._derived_writes.pop(blob))
         return blob
 
     async def get(self, blob: BlobRef) -> memoryview:
@@ -147,6 +153,8 @@ class BlobStore:
 
     async def read_local_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None unless this node has an intact full copy."""
+        if (write := self._derived_writes.get(blob)) is not None:
+            await asyncio.wait([write])
         return await run_disk_task(self._read_local_blob, blob)
 
     async def get_upload_offset(self, upload_id: str) -> int:
