@@ -39,7 +39,7 @@ from coframe.site.evidence import load_evidence
 from coframe.site.work_directory import WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.training_pool import TrainingPool
 
 

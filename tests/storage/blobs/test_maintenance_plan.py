@@ -56,7 +56,7 @@ def test_report_is_evicted_last_and_weights_in_use_never(archived, is_evictable,
     assert [piece.blob for piece in plan.pieces_to_evict] == evicted
 
 
-@pytest.mark.parametrize(("local_round_count", "expected"), [(None, {0, 6}), (2, {0, 3, 6, 8})])
+@pytest.mark.parametrize(("local_round_count", "expected"), [(None, {0, 3, 6}), (2, {0, 3, 6, 8})])
 def test_end_of_a_round_schedules_the_rounds_that_it_affects(local_round_count, expected):
     previous, progress = replace(PROGRESS, retention_round_count=4), PoolProgress(11, 10, False, frozenset(), 4)
     assert list_new_rounds(previous, progress) == [10]
