@@ -2,20 +2,20 @@
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
+from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.audit.ranges import RangeMonitor
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource
-from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count
-from coframe.model.step_table import BATCH_SIZE
-from coframe.model.trainer import train
-from coframe.protocol.encoding import RoundVersion, derive_bytes
+from coframe.model.trainer import Trainer
+from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import Q16_ONE, Q24_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -37,6 +37,10 @@ REGRESSION_LIMIT = Q16_ONE // 20
 _CALIBRATION_BUDGET = 7 * 10**9  # Parameters times training steps.
 _EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many steps.
 _CALIBRATION_SIZES = ((16, 8), (16, 4), (8, 4), (8, 2), (4, 2))  # Sites and rounds.
+_MAX_CONCURRENT_WEIGHT_COUNT = 1 << 27  # Of the simulated sites that train at once.
+_LARGE_MODEL_CALIBRATION_SIZE = 2, 1  # For a model that allows only one such site.
+_POOL_BYTES_PER_WEIGHT = 16  # The base, the sum, the result, and one evaluation.
+_SITE_BYTES_PER_WEIGHT = 16
 _SAMPLE_BUDGET = 10**9  # Parameters times validation transitions, for each delta.
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 96, 1024
 _FRAME_PRIOR_SHIFT = 4
@@ -69,8 +73,20 @@ def create_open_gates(model: ModelConfig, recipe: Recipe, format_version: RoundV
     return get_round_format(format_version).combining.convert_gates(model, gates)
 
 
+def _count_concurrent_sites(weight_count: int) -> int:
+    return max(1, _MAX_CONCURRENT_WEIGHT_COUNT // weight_count)
+
+
+def estimate_calibration_memory(weight_count: int) -> int:
+    """Return the peak bytes of ``calibrate_gates`` for a model too large for more than the fewest sites."""
+    site_count = min(_count_concurrent_sites(weight_count), _CALIBRATION_SIZES[-1][0])
+    return weight_count * (_POOL_BYTES_PER_WEIGHT + site_count * _SITE_BYTES_PER_WEIGHT)
+
+
 def choose_calibration_size(config: PoolConfig) -> tuple[int, int]:
     """Return the numbers of simulated sites and rounds."""
+    if _count_concurrent_sites(get_parameter_count(config.model)) == 1:
+        return _LARGE_MODEL_CALIBRATION_SIZE
     delta_cost = get_parameter_count(config.model) * (config.recipe.local_steps + _EVALUATION_STEPS)
     affordable = (size for size in _CALIBRATION_SIZES if size[0] * size[1] * delta_cost <= _CALIBRATION_BUDGET)
     return next(affordable, _CALIBRATION_SIZES[-1])
@@ -123,11 +139,8 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
     )
 
 
-def _check_ranges(config: PoolConfig, weights: Int32Array, episodes: Episodes, thread_count: int) -> None:
+def _check_ranges(ranges: RangeMonitor, recipe: Recipe) -> None:
     """Refuse a network and a recipe with which sites would decline rounds, because no audit could pass."""
-    ranges, recipe = RangeMonitor(config.model, config.version), config.recipe
-    transitions = EpisodeSource(episodes).sample_transitions(recipe.local_steps * BATCH_SIZE, derive_bytes("ranges"))
-    train(config.model, recipe, weights, transitions, ranges.observe_step, thread_count)
     if (excess := ranges.describe_excess(MAX_RANGE_SHARE)) is not None:
         raise CalibrationError(
             f"in the training of a simulated honest site, {excess}; lower recipe.step_size, which is "
@@ -147,19 +160,34 @@ def calibrate_gates(
 
     ``definition`` has gates without limits and a quorum of 1.
     """
-    model, open_gates = definition.config.model, definition.config.gates
-    federation = Federation(definition, seed, thread_count)
-    site_thread_count = max(1, thread_count // len(site_episodes))
-    sites = [TrainingSite(EpisodeSource(episodes), thread_count=site_thread_count) for episodes in site_episodes]
+    config, model = definition.config, definition.config.model
+    concurrent_count = min(thread_count, len(site_episodes), _count_concurrent_sites(get_parameter_count(model)))
+    federation, ranges = Federation(definition, seed, concurrent_count), RangeMonitor(model, config.version)
+    step_count = config.recipe.local_steps
+    total_step_count = round_count * len(site_episodes) * step_count
+
+    def create_site(round_index: int, site_index: int) -> TrainingSite:
+        is_monitored = (round_index, site_index) == (round_count - 1, 0)
+
+        def observe_step(trainer: Trainer) -> None:
+            if is_monitored:
+                ranges.observe_step(trainer)
+            if concurrent_count == 1:
+                earlier_count = (round_index * len(site_episodes) + site_index) * step_count
+                progress("Calibrating", earlier_count + trainer.step, total_step_count)
+
+        # An observer takes the GIL in every step, which concurrent sites would contend for.
+        observer = observe_step if is_monitored or concurrent_count == 1 else None
+        source = EpisodeSource(site_episodes[site_index])
+        return TrainingSite(source, thread_count=thread_count // concurrent_count, observer=observer)
+
     measurements: list[Measurements] = []
     for round_index in range(round_count):
-        progress("Calibrating", round_index, round_count)
-        verdicts = federation.run_round(sites).verdicts
+        progress("Calibrating", round_index * len(site_episodes) * step_count, total_step_count)
+        verdicts = federation.run_round([create_site(round_index, i) for i in range(len(site_episodes))]).verdicts
         measurements += [verdict.measurements for verdict in verdicts if verdict.measurements]
-    progress("Calibrating", round_count, round_count)
-    _check_ranges(definition.config, federation.weights, site_episodes[0], thread_count)
-    before, after = (
-        measure_held_out_ratios(model, weights, federation.assets.validation, 2048).one_step
-        for weights in (definition.genesis_weights, federation.weights)
-    )
-    return derive_gates(model, open_gates, measurements), before, after
+    _check_ranges(ranges, config.recipe)
+    measure_ratios = partial(measure_held_out_ratios, model, episodes=federation.assets.validation, sample_count=2048)
+    before, after = map_in_threads(measure_ratios, [definition.genesis_weights, federation.weights], thread_count)
+    progress("Calibrating", total_step_count, total_step_count)
+    return derive_gates(model, config.gates, measurements), before.one_step, after.one_step

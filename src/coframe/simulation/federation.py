@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -20,7 +20,7 @@ from coframe.formats import get_round_format
 from coframe.formats.loading import create_round_context
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
-from coframe.model.trainer import train
+from coframe.model.trainer import Observer, train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
 from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview
@@ -46,19 +46,22 @@ class TrainingSite:
     source: TransitionSource
     frame: Rotation | None = None  # None is the base frame.
     thread_count: int = 1
+    observer: Observer | None = field(default=None, kw_only=True)
 
     def get_frame(self, context: RoundContext) -> Rotation:
         return get_identity(context.config.model.get_latent_width()) if self.frame is None else self.frame
 
     def prepare_training(self, context: RoundContext, seed: bytes) -> tuple[NDArray[np.int32], Transitions]:
         """Return the starting weights and the batches."""
-        start_weights = fold_rotation(context.config.model, context.base_weights, self.get_frame(context))
+        start_weights = context.base_weights
+        if self.frame is not None:
+            start_weights = fold_rotation(context.config.model, start_weights, self.frame)
         return start_weights, self.source.sample_transitions(context.config.recipe.local_steps * BATCH_SIZE, seed)
 
     def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
         config = context.config
         start_weights, transitions = self.prepare_training(context, seed)
-        delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
+        delta = train(config.model, config.recipe, start_weights, transitions, self.observer, self.thread_count)
         delta -= start_weights
         payload = context.rules.build_payload(config, context.assets, self.get_frame(context), start_weights, delta)
         vote = self.cast_vote(context)

@@ -21,6 +21,7 @@ from coframe.model.layout import get_parameter_count, initialize_weights, split_
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.model.widening import widen_weights
 from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import (
@@ -40,6 +41,7 @@ from coframe.simulation.calibration import (
     calibrate_gates,
     choose_calibration_size,
     create_open_gates,
+    estimate_calibration_memory,
 )
 from coframe.simulation.public_data import (
     MAX_VALIDATION_EPISODE_COUNT,
@@ -54,11 +56,12 @@ from coframe.storage.files import lock_file, write_file_atomically
 # Budgets count parameters times training steps.
 _PRETRAINING_BUDGET = 4 * 10**9
 _MAX_PRETRAINING_STEPS = 2000
+_MIN_PRETRAINING_STEPS = 128  # A model for which the budget allows fewer is pre-trained narrow, and then widened.
+_NARROW_HIDDEN_WIDTH, _NARROW_DECODER_WIDTH = 256, 512
 _MAX_PRETRAINING_EPOCHS = 24  # With 250 epochs of a few real episodes, the genesis was five times worse than no change.
 _MIN_IMPROVEMENT = 0.002  # Rounding alone changes the ratio by less.
 _CONVERGED_RATIO = 0.1  # Public data that the model predicts this well has little left to teach it.
 _SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibration says nothing about the recipe.
-_PEAK_BYTES_PER_WEIGHT = 100  # Calibrating the `full` preset takes 2.1 GB.
 _CACHE_SOURCES = (
     "model/*.py",
     "audit/ranges.py",
@@ -123,7 +126,28 @@ def create_open_config(
     return replace(config, audit=get_round_format(format_version).audit.scale_policy(config))
 
 
+def _create_narrow_model(model: ModelConfig) -> ModelConfig:
+    architecture = model.get_architecture()
+    architecture = replace(
+        architecture,
+        predictor_width=min(architecture.predictor_width or model.hidden_width, _NARROW_HIDDEN_WIDTH),
+        decoder_width=min(architecture.decoder_width or model.hidden_width, _NARROW_DECODER_WIDTH),
+    )
+    return replace(model, hidden_width=min(model.hidden_width, _NARROW_HIDDEN_WIDTH), architecture=architecture)
+
+
 def pretrain_genesis(
+    model: ModelConfig, episodes: Episodes, seed: int, thread_count: int, progress: StageCallback
+) -> NDArray[np.int32]:
+    if _PRETRAINING_BUDGET // get_parameter_count(model) >= _MIN_PRETRAINING_STEPS:
+        return _pretrain_weights(model, episodes, seed, thread_count, progress)
+    narrow_model = _create_narrow_model(model)
+    return widen_weights(
+        narrow_model, _pretrain_weights(narrow_model, episodes, seed, thread_count, progress), model, seed
+    )
+
+
+def _pretrain_weights(
     model: ModelConfig, episodes: Episodes, seed: int, thread_count: int, progress: StageCallback
 ) -> NDArray[np.int32]:
     """Train from random weights with the default recipe, for as many steps as the budget and the episodes allow."""
@@ -155,7 +179,7 @@ def build_withheld_blob(model: ModelConfig, episodes: Episodes) -> bytes:
 
 
 def _check_memory(weight_count: int) -> None:
-    if (required := weight_count * _PEAK_BYTES_PER_WEIGHT) > (available := get_available_memory()):
+    if (required := estimate_calibration_memory(weight_count)) > (available := get_available_memory()):
         raise CoframeError(
             f"the model has {weight_count:,} weights, whose calibration needs about {required / 1e9:.1f} GB of memory, "
             f"but {available / 1e9:.1f} GB are available; reduce the widths or depths in [model]"
