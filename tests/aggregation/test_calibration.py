@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import EpisodeSource
+from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, Measurements
 from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
@@ -157,3 +158,26 @@ def test_failed_calibration_on_few_episodes_does_not_blame_the_recipe(public):
     few = PublicData(public.stem, public.episodes.select(slice(40)))
     with pytest.raises(CalibrationError, match=r"^too few public episodes \(40 windows"):
         create_pool_definition(MODEL, Recipe(200, 1), POLICY, 1, few)
+
+
+def test_a_model_beyond_the_budget_gets_the_predictions_of_a_narrow_genesis(public, monkeypatch):
+    wide_model, narrow_model = (ModelConfig(64, 16, width, Architecture(decoder_width=64)) for width in (1024, 256))
+    monkeypatch.setattr(genesis, "_PRETRAINING_BUDGET", 20 * get_parameter_count(wide_model))
+    wide_ratios, narrow_ratios = (
+        measure_held_out_ratios(
+            model, genesis.pretrain_genesis(model, public.episodes, 1, 1, lambda *_: None), public.episodes, 256
+        )
+        for model in (wide_model, narrow_model)
+    )
+    assert wide_ratios == narrow_ratios
+    assert wide_ratios.one_step < 0.9
+
+
+def test_a_large_model_is_calibrated_one_site_at_a_time_with_progress_for_each_step(public, monkeypatch):
+    monkeypatch.setattr(calibration, "_MAX_CONCURRENT_WEIGHT_COUNT", get_parameter_count(MODEL))
+    monkeypatch.setattr(genesis, "_MAX_PRETRAINING_STEPS", 10)
+    calls = []
+    create_pool_definition(
+        MODEL, Recipe(5), POLICY, 1, public, lambda *call: calls.append(call), thread_count=4, require_improvement=False
+    )
+    assert [call[1:] for call in calls if call[0] == "Calibrating"] == [(count, 10) for count in (0, *range(11))]

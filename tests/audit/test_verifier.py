@@ -1,10 +1,11 @@
 from dataclasses import replace
 from pathlib import Path
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 import pytest
 
+from coframe.audit.trace_directory import TraceDirectory
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.layout import split_layers
 from coframe.model.rounding import get_rounding_grid
@@ -79,6 +80,22 @@ def test_a_trace_of_only_the_large_layers_gives_the_same_answers(
     monkeypatch.setattr("coframe.audit.trace.MAX_COMPLETE_RECORDS_SIZE", 0)
     assert replace(complete, directory=tmp_path / "partial").answer_all(SEEDS) == answers
     assert 2 * (tmp_path / "partial/tensors.bin").stat().st_size < (tmp_path / "complete/tensors.bin").stat().st_size
+
+
+def test_a_long_trace_is_mapped_in_parts_and_gives_the_same_answers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run = Run(tmp_path, has_step_records=True)
+    answers, mapped_names, map_array = run.answer_all(SEEDS), [], TraceDirectory.map_array
+
+    def record_mapping(files: TraceDirectory, name: str, *arguments: Any) -> np.ndarray:
+        mapped_names.append(name)
+        return map_array(files, name, *arguments)
+
+    monkeypatch.setattr(TraceDirectory, "map_array", record_mapping)
+    monkeypatch.setattr("coframe.audit.trace._MAX_MAPPED_SIZE", (tmp_path / "tensors.bin").stat().st_size // 5)
+    assert run.answer_all(SEEDS) == answers
+    assert mapped_names.count("tensors") >= 6  # At least three parts in each of two passes.
 
 
 @pytest.mark.parametrize("seed_index", range(12))

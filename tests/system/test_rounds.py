@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.testbed.checker import read_final_state
 from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group
@@ -26,6 +27,14 @@ def test_rotated_sites_gain_in_two_rounds_what_the_first_release_required(tmp_pa
     summary = run_workload(build_workload(4, 2, groups, burst=False, node_count=1, local_steps=500), tmp_path)
     assert [item.accepted_count for item in summary.rounds] == [4, 4]
     assert summary.rounds[-1].held_out_ratio < summary.genesis_held_out_ratio - 0.02
+
+
+def test_sites_that_share_their_weights_send_their_own_deltas(tmp_path: Path) -> None:
+    workload = build_workload(3, 2, (Group(behavior=Behavior.ROTATED_FRAME, count=1),), node_count=1)
+    summary = run_workload(replace(workload, run=replace(workload.run, share_weights=True)), tmp_path)
+    assert [item.accepted_count for item in summary.rounds] == [3, 3]
+    for ended in read_final_state(tmp_path / "bundle").rounds:
+        assert len({item.commitment.message.payload for item in ended.report.submissions}) == 3
 
 
 def test_group_with_an_organization_counts_once(tmp_path: Path) -> None:

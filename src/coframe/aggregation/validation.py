@@ -175,19 +175,23 @@ def measure_network(network: Network, sample: ValidationSample, measures_shuffle
 
 
 def measure_weights(
-    model: ModelConfig, sample: ValidationSample, weights: Weights, measures_shuffled: bool = False
+    model: ModelConfig,
+    sample: ValidationSample,
+    weights: Weights,
+    measures_shuffled: bool = False,
+    thread_count: int = 1,
 ) -> Scores:
-    with borrow_network(model) as network:
+    with borrow_network(model, thread_count) as network:
         network.load(weights)
         return measure_network(network, sample, measures_shuffled)
 
 
 def measure_held_out_ratios(
-    model: ModelConfig, weights: NDArray[np.int32], episodes: Episodes, sample_count: int = 4096
+    model: ModelConfig, weights: NDArray[np.int32], episodes: Episodes, sample_count: int = 4096, thread_count: int = 1
 ) -> HeldOutRatios:
     """Return the ratios on a fixed sample of all transitions of ``episodes``, and of all their 5-step windows."""
     transitions = draw_validation_sample(episodes, b"held out transitions", sample_count, 1)
     windows = draw_validation_sample(episodes, b"held out", sample_count // 2, sample_count // 2)
-    ratios = measure_weights(model, transitions, weights, measures_shuffled=True).ratios
-    five_step = measure_weights(model, windows, weights).ratios.five_step
+    ratios = measure_weights(model, transitions, weights, measures_shuffled=True, thread_count=thread_count).ratios
+    five_step = measure_weights(model, windows, weights, thread_count=thread_count).ratios.five_step
     return HeldOutRatios(ratios.one_step / Q16_ONE, five_step / Q16_ONE, (ratios.shuffled or 0) / Q16_ONE)

@@ -39,6 +39,7 @@ from coframe.protocol.model_config import ModelConfig, Recipe
 # Storing every layer makes the answers several times faster. Above this bound on the records, disk wear matters more.
 MAX_COMPLETE_RECORDS_SIZE = 800_000_000
 _LARGE_LAYER_DIVISOR = 8  # A layer is large if it has at least this fraction of the parameters.
+_MAX_MAPPED_SIZE = 1 << 30  # The pages of a file that have been read count as resident until it is unmapped.
 _LEAF_RECORD_WORDS = DIGEST_WORDS + 1  # The leaf and the column's first blinding word.
 
 
@@ -228,7 +229,7 @@ class DirectoryTrace(ReplayedTrace):
         if not self._stored_layers:
             self._create_trainer(*arguments).run(transitions, observer)
             return
-        data = self._tensor_data
+        data, offset, first_mapped_offset = self._tensor_data, 0, 0
         names, is_complete = (
             list_given_tensors(run.model, self._stored_layers),
             _is_complete(run.model, self._stored_layers),
@@ -249,13 +250,16 @@ class DirectoryTrace(ReplayedTrace):
             return tensor.nbytes
 
         def load_tensors(trainer: Trainer) -> None:
-            nonlocal data
+            nonlocal data, offset, first_mapped_offset
+            if offset - first_mapped_offset > _MAX_MAPPED_SIZE:
+                del self._tensor_data
+                data, first_mapped_offset = self._tensor_data[offset:], offset
             for name in names:
                 if not (size := load_tensor(trainer, name)):
                     raise IntegrityError(
                         f"tensors.bin in {self._files.path} has no valid {name} of step {trainer.step}"
                     )
-                data = data[size:]
+                data, offset = data[size:], offset + size
 
         PartialTrainer(*arguments, self._stored_layers).replay(transitions, load_tensors, observer)
 
@@ -263,8 +267,7 @@ class DirectoryTrace(ReplayedTrace):
         run, layout = self._run, openings.layout
         committer = create_committer(self._manifest, self._runner, _list_stored_tensors(run.model, self._stored_layers))
         leaves, step_sizes = _list_stored_leaves(run.model, self._stored_layers), get_step_sizes(run.model, run.recipe)
-        shape, positions = (run.recipe.local_steps, len(leaves), _LEAF_RECORD_WORDS), layout.tree_positions[leaves]
-        records = self._files.map_array("leaves", np.uint32, shape) if len(leaves) else np.empty(shape, np.uint32)
+        records, positions = np.empty((len(leaves), _LEAF_RECORD_WORDS), np.uint32), layout.tree_positions[leaves]
         replayers = [
             StripReplayer(matmul, openings, run.start_layers, step_sizes)
             for matmul in layout.matmuls.values()
@@ -275,8 +278,9 @@ class DirectoryTrace(ReplayedTrace):
 
         def observe_step(trainer: Trainer) -> None:
             if openings.is_step_needed(step := trainer.step):
-                committer.nodes.view(DIGEST_TYPE)[positions, 0] = records[step, :, :-1].view(DIGEST_TYPE)[:, 0]
-                committer.blinding[leaves] = records[step, :, -1]
+                self._files.read_record("leaves", step, records)
+                committer.nodes.view(DIGEST_TYPE)[positions, 0] = records[:, :-1].view(DIGEST_TYPE)[:, 0]
+                committer.blinding[leaves] = records[:, -1]
                 open_step(trainer)
             self._runner.run_tasks([partial(replayer.replay_step, step, trainer.tensors) for replayer in replayers])
 

@@ -90,6 +90,20 @@ class TraceDirectory:
         except (OSError, ValueError) as error:
             raise IntegrityError(f"cannot read {name}.bin in {self.path} with shape {shape}: {error}") from error
 
+    def read_record(self, name: str, index: int, output: NDArray[Any]) -> None:
+        """Fill `output` from a file that consists of records of its size."""
+        if not output.size:
+            return
+        try:
+            with self.get_array_path(name).open("rb", buffering=0) as file:
+                size = os.preadv(file.fileno(), [output.data], index * output.nbytes)
+        except OSError as error:
+            raise IntegrityError(f"cannot read record {index} of {name}.bin in {self.path}: {error}") from error
+        if size != output.nbytes:
+            raise IntegrityError(
+                f"record {index} of {name}.bin in {self.path} has {size} bytes, expected {output.nbytes}"
+            )
+
     def save_transitions(self, transitions: Transitions) -> None:
         """Store a recurring transition once."""
         arrays = [getattr(transitions, name) for name in _FEATURE_FIELDS]

@@ -38,11 +38,15 @@ class RoundBudget(NamedTuple):
         return self.audit_cutoff_ms + self.publication_ms
 
 
+def estimate_publication_ms(weight_count: int) -> int:
+    return weight_count * PUBLICATION_MS_PER_MILLION_WEIGHTS // 10**6
+
+
 def fit_round_budget(policy: RoundPolicy, weight_count: int = 0) -> RoundBudget:
     """Fit ``policy`` to its interval: shorten the extension, then the challenge timeout, then the deadline."""
     interval_ms, deadline_ms = policy.interval_ms, policy.deadline_ms
     extension_ms, timeout_ms = policy.extension_ms, policy.challenge_timeout_ms
-    model_ms = weight_count * PUBLICATION_MS_PER_MILLION_WEIGHTS // 10**6
+    model_ms = estimate_publication_ms(weight_count)
     if interval_ms == 0:
         publication_ms = max(MAX_RESERVE_MS // 2, model_ms)
         return RoundBudget(deadline_ms, extension_ms, timeout_ms, publication_ms, publication_ms)

@@ -2,13 +2,11 @@
 
 import math
 from collections.abc import Callable, Sequence
-from functools import partial
 
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.audit.ranges import RangeMonitor
 from coframe.formats import get_round_format
@@ -187,7 +185,9 @@ def calibrate_gates(
         verdicts = federation.run_round([create_site(round_index, i) for i in range(len(site_episodes))]).verdicts
         measurements += [verdict.measurements for verdict in verdicts if verdict.measurements]
     _check_ranges(ranges, config.recipe)
-    measure_ratios = partial(measure_held_out_ratios, model, episodes=federation.assets.validation, sample_count=2048)
-    before, after = map_in_threads(measure_ratios, [definition.genesis_weights, federation.weights], thread_count)
+    before, after = (
+        measure_held_out_ratios(model, weights, federation.assets.validation, 2048, thread_count).one_step
+        for weights in (definition.genesis_weights, federation.weights)
+    )
     progress("Calibrating", total_step_count, total_step_count)
-    return derive_gates(model, config.gates, measurements), before.one_step, after.one_step
+    return derive_gates(model, config.gates, measurements), before, after

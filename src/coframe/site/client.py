@@ -250,6 +250,7 @@ class SiteClient(PoolFollower):
         status = await self.submit(submission)
         logger.info("delta saved", round=submission.commitment.message.round_number)
         await self.answer_audit(submission, status)
+        logger.info("audit answered", round=submission.commitment.message.round_number)
 
     async def prepare_submission(self, current: Round, contributor: Contributor | None = None) -> PreparedSubmission:
         """Train, commit to the trace, and make the signed commitment durable. Nothing is sent."""
@@ -374,6 +375,7 @@ class SiteClient(PoolFollower):
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)
+        self.contributor.fit_thread_count(pending.record.message.base_weights.size // 4)
         await asyncio.to_thread(self.contributor.restore_files, directory)
         payload = await asyncio.to_thread(load_payload, directory, commitment.payload)
         challenge_key = _require_challenge_key(pending.record.message)

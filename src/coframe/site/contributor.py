@@ -25,6 +25,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, Refusal, RoundRecord
 
 AVAILABLE_MEMORY_SHARE = 0.85  # The rest is for the site's other work, such as decoding logs.
+MAX_USED_MEMORY = 7 * 10**9  # A trace that would exceed it is read from the disk, however much memory is available.
 
 
 @dataclass(frozen=True)
@@ -97,7 +98,11 @@ class Contributor:
     def select_trace_memory_budget(self, config: PoolConfig) -> int:
         if self.trace_memory_budget is not None:
             return self.trace_memory_budget
-        return int(AVAILABLE_MEMORY_SHARE * get_available_memory()) - estimate_training_memory(config.model)
+        usable_size = min(int(AVAILABLE_MEMORY_SHARE * get_available_memory()), MAX_USED_MEMORY)
+        return usable_size - estimate_training_memory(config.model)
+
+    def fit_thread_count(self, weight_count: int) -> None:
+        """Choose ``thread_count`` for a model of ``weight_count`` weights, unless it is fixed."""
 
     def protect_files(self, directory: Path) -> None:
         """Store what ``restore_files`` needs, once ``directory`` holds the trace and the payload."""

@@ -141,7 +141,10 @@ class LogContributor(Contributor):
         """Only the daemon fits and stores the transform: a command may read other logs."""
         self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()
         self._directory, self._settings, self._is_daemon = directory, settings, is_daemon
-        super().__init__(self.logs, thread_count=settings.thread_count)
+        super().__init__(self.logs, thread_count=settings.select_thread_count())
+
+    def fit_thread_count(self, weight_count: int) -> None:
+        self.thread_count = self._settings.select_thread_count(weight_count)
 
     def close(self) -> None:
         self.gate.close()
@@ -155,6 +158,7 @@ class LogContributor(Contributor):
     def build_contribution(self, job: TrainingJob) -> Contribution:
         self.logs.select_stem(job.assets.stem, job.config)
         self.logs.reference = job.assets.validation
+        self.fit_thread_count(len(job.base_weights))
         if self._settings.fixed_frame:
             self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
         with self._suspend_background():

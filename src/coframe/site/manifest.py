@@ -30,7 +30,7 @@ class Manifest(Message, frozen=True):
     match_hash: Digest | None = None  # Of the options and the pool's inputs with which a daemon matched the layout.
     # Those of the last start, for an audit while ``site.toml`` is invalid. None if the proxy URL has credentials.
     network: NetworkSettings | None = None
-    thread_count: PositiveCount = 1
+    thread_count: PositiveCount | None = None
     apply_count: Count = 0  # How often ``site apply`` has resolved the inputs. A running daemon then restarts.
     reader_grant_times_ms: dict[str, Count] = field(default_factory=dict)  # Of the readers that are accepted by name.
 

@@ -100,7 +100,9 @@ async def evaluate_revisions(
                 logs, manifest = open_other_logs(directory, settings, read_manifest(directory))
                 logs = keep_action_positions(logs, assets.stem, manifest)
                 stem = isolate_encoder(assets.stem)
-                source = stack.enter_context(closing(LogSource(logs, stem, thread_count=settings.thread_count)))
+                source = stack.enter_context(
+                    closing(LogSource(logs, stem, thread_count=settings.select_thread_count()))
+                )
             return source.sample_clips(max_window_count, EVALUATION_SEED), source.held_out_episode_count > 0
 
     scores, samples, cache = [], {}, PoolCache()
@@ -171,7 +173,7 @@ async def write_tuned_revision(
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
     with (
-        _create_temporary_split(directory, settings.thread_count) if is_other_data else nullcontext() as split,
+        _create_temporary_split(directory, settings.select_thread_count()) if is_other_data else nullcontext() as split,
         closing(SiteLogs(directory, settings, split=split, round_config=await find_round_config(pool))) as logs,
     ):
         source = logs.select_stem(assets.stem, config)

@@ -9,19 +9,21 @@ import tomli_w
 from msgspec.structs import replace
 
 from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
+from coframe.concurrency.resources import count_available_cores
 from coframe.datasets import LogOptions
 from coframe.protocol.config_files import convert_config, read_toml
 from coframe.protocol.encoding import PositiveCount
 from coframe.site.disclosure_policy import LIMIT_FLOORS, DisclosurePolicy, LimitPins, PinnedLimits
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
+WEIGHTS_PER_THREAD = 1 << 25  # A slow core trains 500 steps of this many in about 150 s.
 _HEADER_START = "# Settings of this site; see docs/site.md."  # `site join` of every release writes it.
 _HEADER = f"{_HEADER_START} After an edit, run `coframe site apply` and restart `coframe site run`."
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
     data: Path | None = None
-    thread_count: Annotated[int, msgspec.Meta(ge=1, le=256)] = 1
+    thread_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None  # See `select_thread_count`.
     max_disk_gb: PositiveNumber = 10.0
     max_submissions_per_day: PositiveCount = 200  # About twice what the default schedule asks for.
     rescan_interval_h: PositiveNumber = 24.0
@@ -36,6 +38,10 @@ class SiteSettings(msgspec.Struct, frozen=True):
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
     # In version 2, `site join` writes no limit below LIMIT_FLOORS. Only an operator writes version 3.
     version: Literal[1, 2, 3] = 1
+
+    def select_thread_count(self, weight_count: int = 0) -> int:
+        """Return ``thread_count``, or by default enough threads to train ``weight_count`` weights within a round."""
+        return self.thread_count or max(1, min(count_available_cores(), weight_count // WEIGHTS_PER_THREAD))
 
 
 def _list_operator_limits(table: dict[str, int], version: int, pinned: PinnedLimits | None) -> set[str]:
@@ -134,7 +140,8 @@ def format_initial_settings(
         _HEADER,
         format_key("version", 2, None),
         format_key("data", data and str(make_data_path_absolute(data)), "/srv/robot-logs"),
-        *(format_key(key, None, getattr(defaults, key)) for key in ("thread_count", "max_disk_gb", "fixed_frame")),
+        format_key("thread_count", None, defaults.select_thread_count()),
+        *(format_key(key, None, getattr(defaults, key)) for key in ("max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),
         f"\n{tomli_w.dumps({'logs': log_keys}).rstrip()}",
         "\n[network]",

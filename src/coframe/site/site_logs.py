@@ -144,7 +144,7 @@ class SiteLogs:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             self._split_min_count = self._compute_required_count(self._round_config or self._config)
             split = self._split or HeldOutSplit(
-                self._directory / HELD_OUT_FILE_NAME, self._split_min_count, self._settings.thread_count
+                self._directory / HELD_OUT_FILE_NAME, self._split_min_count, self._settings.select_thread_count()
             )
             with self._discard_index_on_error():
                 source = LogSource(
@@ -152,7 +152,7 @@ class SiteLogs:
                     isolated_stem,
                     feature_cache=self._feature_cache,
                     split=split,
-                    thread_count=self._settings.thread_count,
+                    thread_count=self._settings.select_thread_count(),
                 )
             self._record_inputs(source, stem)
             self._source, self._stem = source, stem

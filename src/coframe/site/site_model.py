@@ -196,7 +196,7 @@ class SiteModel:
             held_out,
             self.source.held_out_episode_count,
             self.assets.validation,
-            self.settings.thread_count,
+            self.settings.select_thread_count(len(self.weights)),
             self.on_step,
         )
         tuned_ratio = measure_held_out_ratios(model, weights, held_out).one_step

@@ -14,6 +14,7 @@ from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.client.credentials import Credentials
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.concurrency.resources import count_available_cores
 from coframe.model.data import Episodes
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.blobs import BlobRef
@@ -267,5 +268,8 @@ class Simulation:
             assets = await self._cache.get_assets(self.client, config.assets)
             self._held_out_episodes = await asyncio.to_thread(generate_held_out_episodes, assets.stem)
         weights = np.frombuffer(await self.client.download_blob(weights_blob), "<i4")
-        ratios = await asyncio.to_thread(measure_held_out_ratios, config.model, weights, self._held_out_episodes)
+        thread_count = count_available_cores() if self.workload.pool.preset == "large" else 1
+        ratios = await asyncio.to_thread(
+            measure_held_out_ratios, config.model, weights, self._held_out_episodes, thread_count=thread_count
+        )
         return round(ratios.one_step, 5), round(ratios.five_step, 5)

@@ -34,6 +34,7 @@ from coframe.testbed.behaviors import CopyingSite, SimulatedSite, create_site
 from coframe.testbed.contributors import create_contributor, generate_site_episodes, select_canaries
 from coframe.testbed.history import CanaryDeclared, HistoryRecorder, RevisionHeld, SiteFailed
 from coframe.testbed.population import SiteProfile, create_generator, derive_site_key
+from coframe.testbed.shared_weights import SharedWeightsFile, SharedWeightsStore
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
 from coframe.testbed.workload import Trigger, draw_quantity
 
@@ -83,6 +84,7 @@ class SiteWorker:
         self._first_round = first_round
         self._sites: dict[int, SimulatedSite] = {}
         self._newest_rounds: dict[int, Round] = {}  # By site index.
+        self._weights_store = SharedWeightsStore(Path(spec.site_directory), spec.thread_count)
 
     async def run_rounds(self, administrator: Credentials) -> None:
         async with contextlib.AsyncExitStack() as stack:
@@ -124,7 +126,10 @@ class SiteWorker:
         )
         contributor = create_contributor(profile, episodes, assets.genesis_embeddings.shape[1], self._spec.thread_count)
         contributor.trace_memory_budget = self._spec.trace_memory_budget
-        return SiteClient(Path(self._spec.site_directory, profile.name), credentials, contributor, options)
+        client = SiteClient(Path(self._spec.site_directory, profile.name), credentials, contributor, options)
+        if self._workload.shares_weights:
+            client.weights = SharedWeightsFile(client.store.work_directory, self._weights_store)
+        return client
 
     async def _run_round(self, number: int) -> None:
         site_rounds = {index: SiteRound(site, self._barrier, number) for index, site in self._sites.items()}
@@ -172,6 +177,8 @@ class SiteWorker:
                 await site_rounds[profile.original_index].is_prepared.wait()
             if current.record.round_number == pool_round:
                 item.submission = await site.prepare_submission(current)
+                if item.submission and isinstance(client.weights, SharedWeightsFile):
+                    client.weights.share_start_weights(item.submission)
         item.is_prepared.set()
         self._barrier.add(Stage.PREPARED.format_key(number))
         if item.submission is not None:

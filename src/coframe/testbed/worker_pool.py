@@ -34,6 +34,7 @@ from coframe.testbed.workload import Workload
 UPLOAD_UNITS_PER_SITE = 16
 MEMORY_DIRECTORY = Path("/dev/shm")
 NODE_BYTES, WORKER_BYTES = 1500 << 20, 150 << 20
+NODE_BYTES_PER_PARAMETER = 24  # It replaces NODE_BYTES for a large model.
 SITE_BASE_BYTES, SITE_BYTES_PER_PARAMETER = 20 << 20, 2  # Episodes; the payload, and a responder's openings.
 
 
@@ -71,8 +72,16 @@ def compute_spare_memory(workload: Workload, options: SimulationOptions, site_co
     model = MODEL_PRESETS[workload.pool.preset]
     node_count = workload.pool.node_count if options.credentials_directory is None else 0
     site_bytes = SITE_BASE_BYTES + SITE_BYTES_PER_PARAMETER * get_parameter_count(model)
-    used_bytes = node_count * NODE_BYTES + worker_count * (WORKER_BYTES + estimate_training_memory(model))
+    node_bytes = max(NODE_BYTES, NODE_BYTES_PER_PARAMETER * get_parameter_count(model))
+    used_bytes = node_count * node_bytes + worker_count * (WORKER_BYTES + estimate_training_memory(model))
     return max(0, int(0.95 * get_available_memory()) - used_bytes - site_count * site_bytes)
+
+
+def count_workers(workload: Workload, options: SimulationOptions, site_count: int) -> int:
+    """Return one worker for each core, or as many as the memory lets train at once."""
+    worker_bytes = WORKER_BYTES + estimate_training_memory(MODEL_PRESETS[workload.pool.preset])
+    affordable_count = compute_spare_memory(workload, options, site_count, 0) // worker_bytes
+    return max(1, min(count_available_cores(), affordable_count))
 
 
 def compute_trace_memory_budget(workload: Workload, site_count: int, spare_bytes: int) -> int:
@@ -86,7 +95,10 @@ def select_scratch_directory(workload: Workload, site_count: int, spare_bytes: i
     """Prefer memory: real sites have their own disks, so their writes must not compete with the nodes' writes."""
     model = MODEL_PRESETS[workload.pool.preset]
     trace_bytes = get_trace_size(model, Recipe(local_steps=workload.pool.local_steps), AuditPolicy())
-    required_bytes = site_count * (8 * get_parameter_count(model) + trace_bytes)  # Weights and an exact payload.
+    weights_bytes = 4 * get_parameter_count(model)
+    required_bytes = site_count * (2 * weights_bytes + trace_bytes)  # With an exact payload.
+    if workload.shares_weights:  # The copies of three revisions replace each site's own, and the one in its trace.
+        required_bytes += (3 - 2 * site_count) * weights_bytes
     if os.access(MEMORY_DIRECTORY, os.W_OK) and required_bytes <= min(
         shutil.disk_usage(MEMORY_DIRECTORY).free, spare_bytes
     ):
@@ -118,10 +130,13 @@ async def start_workers(
     barrier_url: str,
     network: EmulatedNetwork | None,
 ) -> AsyncIterator[WorkerPool]:
-    """Spread ``sites`` over worker processes, by default one for each core."""
-    core_count = options.process_count or count_available_cores()
+    """Spread ``sites`` over worker processes."""
+    # A process_count below the cores leaves the others to the nodes, unless the memory is the reason for it.
+    core_count = (
+        count_available_cores() if workload.shares_weights else options.process_count or count_available_cores()
+    )
     output_directory = options.output_directory
-    parts = partition_sites_by_region(sites, core_count)
+    parts = partition_sites_by_region(sites, options.process_count or count_workers(workload, options, len(sites)))
     thread_count = 1 if workload.pool.preset == "small" else max(1, core_count // max(1, len(parts)))
     spare_bytes = compute_spare_memory(workload, options, len(sites), len(parts))
     budget = compute_trace_memory_budget(workload, len(sites), spare_bytes)

@@ -202,6 +202,7 @@ class RunSpec(Table, frozen=True, kw_only=True):
     burst: bool = False
     await_recovery: bool = False  # Open a round only once all earlier faults have ended and every node is ready.
     real_tcp: bool | UnsetType = UNSET  # Route packets between network namespaces, as any loss_percent does.
+    share_weights: bool | UnsetType = UNSET  # A machine's sites hold one copy of a revision. Default: with "large".
 
 
 class Link(Table, frozen=True, kw_only=True):
@@ -340,6 +341,10 @@ class Workload(Table, frozen=True, kw_only=True):
     @property
     def links(self) -> tuple[Link, ...]:
         return self.link or ()
+
+    @property
+    def shares_weights(self) -> bool:
+        return self.pool.preset == "large" if self.run.share_weights is UNSET else self.run.share_weights
 
     @property
     def uses_namespaces(self) -> bool:

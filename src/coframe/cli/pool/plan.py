@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_dataclass
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.audit.coverage import check_audit_coverage
 from coframe.datasets import LogOptions, open_logs, read_public_data, read_validation_episodes
 from coframe.formats import get_round_format
+from coframe.formats.schedule import SiteResources, check_schedule, derive_round_policy
 from coframe.model.data import Episodes
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.node.settings import NodeOptions
@@ -41,6 +42,9 @@ class PoolPlan(Message, frozen=True):
     encoder: Path | None = None  # An ONNX model that replaces the pixel stem.
     logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read both kinds of logs.
     site_count: PositiveCount | None = None
+    # Of the slowest site that the schedule must serve.
+    site_core_count: PositiveCount = SiteResources().core_count
+    site_mbit_s: Annotated[float, msgspec.Meta(ge=0.01)] = SiteResources().mbit_s
     seed: Count = 1
     format_version: int = FORMAT_VERSION  # `pool configure` prints it.
     delta_access: DeltaAccess = "restricted"
@@ -119,11 +123,14 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
             "and the latent grows until no audit can pass"
         )
     # Validates every table before the slow part starts.
-    config = create_open_config(model, Recipe())
-    rounds = plan.apply_tables(replace(config, rounds=get_round_format(config.version).default_round_policy)).rounds
-    config = create_open_config(model, Recipe(), site_count=plan.site_count or rounds.quorum)
+    config, site = create_open_config(model, Recipe()), SiteResources(plan.site_core_count, plan.site_mbit_s)
+    recipe = Recipe(plan.apply_tables(config).recipe.local_steps)  # The audit's default counts depend on the steps.
+    config = create_open_config(model, recipe)
+    rounds = plan.apply_tables(replace(config, rounds=derive_round_policy(plan.apply_tables(config), site))).rounds
+    config = create_open_config(model, recipe, site_count=plan.site_count or rounds.quorum)
     requested = plan.apply_tables(replace(config, rounds=rounds))
     check_audit_coverage(requested)
+    check_schedule(requested, site)
     public = withheld = None
     if plan.public_logs is not None:
         model, public, withheld = _read_logs(plan, plan.public_logs, requested, progress)
