@@ -7,6 +7,7 @@ from coframe.admin.ports import is_local
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.pool.plan import PoolPlan
 from coframe.formats import get_round_format
+from coframe.formats.schedule import estimate_answers_size, estimate_payload_size
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.encoding import Message
 from coframe.protocol.pool_config import PoolConfig
@@ -30,11 +31,7 @@ class StorageEstimate(Message, frozen=True):
 
 
 def estimate_submission_size(config: PoolConfig) -> int:
-    """Return about what an honest site sends. A compact payload and the last answer take a third of their limits."""
-    round_format = get_round_format(config.version)
-    *fixed_sizes, last_answer_limit = round_format.get_answer_size_limits(config)
-    payload_size = round_format.get_payload_size(config) // (3 if config.recipe.has_compact_delta else 1)
-    return payload_size + sum(fixed_sizes) + last_answer_limit // 3
+    return estimate_payload_size(config) + estimate_answers_size(config)
 
 
 def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> StorageEstimate:
