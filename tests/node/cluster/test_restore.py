@@ -470,21 +470,22 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
             await pool.enroll_sites("a")
             previous, _ = await write_backup(pool.administrator, backup_directory)
             await pool.run_round(1)
-            head = (await pool.administrator.get_head()).message
+            await pool.run_round(2)
+            first, head = (signed.message for signed in await pool.administrator.list_revisions(1, 2))
 
             async def has_stored_weights() -> bool:
                 return any(pool_path.rglob(f"*{head.weights.digest}*"))
 
             await wait_until(has_stored_weights)
-            for blob in (head.update, head.weights):  # The update would rebuild the weights.
+            for blob in (first.update, first.weights, head.weights):  # Either of the first two rebuilds the third.
                 for path in list(pool_path.rglob(f"*{blob.digest}*")):
                     path.unlink()
-            with pytest.raises(CoframeError, match=f"could not be restored.*{head.update.digest}"):
+            with pytest.raises(CoframeError, match=f"could not be restored.*{first.update.digest}"):
                 await write_backup(pool.administrator, backup_directory)
         assert Backup(backup_directory).manifest == previous
         async with LocalCluster(pool_path):  # The site returns the weights to the recovery.
             assert (await pool.wait_for_recovery()).lost_round_count == 0
-            assert (await write_backup(pool.administrator, pool_path.parent / "next"))[0].history.last_round == 1
+            assert (await write_backup(pool.administrator, pool_path.parent / "next"))[0].history.last_round == 2
         restore_cluster(pool)
 
 
