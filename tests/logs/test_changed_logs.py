@@ -30,7 +30,7 @@ def write_episode_files(directory, seeds):
 
 def list_held_out_names(directory, **settings):
     with open_source(directory, **settings) as source:
-        return {episode.name for episode in source.logs.episodes[source._is_held_out]}
+        return {episode.name for episode in source.logs.episodes[source.batch.is_held_out]}
 
 
 def write_legacy_sides(directory, held_out_names):

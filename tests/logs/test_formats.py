@@ -121,15 +121,15 @@ def test_path_without_logs_is_refused(tmp_path):
 
 
 def test_directory_without_permission_is_named(tmp_path, monkeypatch):
-    def list_children(path, list_permitted_children=Path.iterdir):
-        if path.name in ("dock", "lost+found"):
+    def list_children(path, list_permitted_children=os.listdir):
+        if Path(path).name in ("dock", "lost+found"):
             raise PermissionError(13, "Permission denied", str(path))
         return list_permitted_children(path)
 
     writers.write_aloha(tmp_path)
     for name in ("dock", "lost+found"):
         (tmp_path / name).mkdir()
-    monkeypatch.setattr(Path, "iterdir", list_children)  # File modes do not bind root.
+    monkeypatch.setattr(os, "listdir", list_children)  # File modes do not bind root.
     assert open_logs(tmp_path).unreadable == [f"{tmp_path / 'dock'}: Permission denied"]
     with pytest.raises(LogError, match="dock: Permission denied"):
         open_logs(tmp_path / "dock")

@@ -54,6 +54,6 @@ def test_earlier_frames_keep_their_sides_when_an_unused_joint_appears(tmp_path, 
         for bag_index in range(8):
             write_bag_file(tmp_path, bag_index, file_index, gripper_rows)
         with open_source(tmp_path, stem) as source:
-            masks = source._is_held_out, source._is_assigned & ~source._is_held_out
+            masks = source.batch.is_held_out, source.batch.is_assigned & ~source.batch.is_held_out
             sides.append([set(list_frame_times(source.logs.episodes[mask])) for mask in masks])
     assert all(set() < first < second < third for first, second, third in zip(*sides, strict=True))

@@ -150,7 +150,7 @@ def renumber_episodes(directory):
 
 def list_training_names(directory):
     with open_source(directory) as source:
-        return {episode.name for episode in source.logs.episodes[source._is_assigned & ~source._is_held_out]}
+        return {episode.name for episode in source.logs.episodes[source.batch.is_assigned & ~source.batch.is_held_out]}
 
 
 def test_copy_of_a_held_out_episode_under_a_training_name_is_not_trained_on_after_an_upgrade(tmp_path):

@@ -29,7 +29,7 @@ BAG_MESSAGES = [*bag_writers.list_images(writers.create_frames(0, 20)), bag_writ
 
 def open_source(directory, stem=STEM, min_transition_count=0, data_name="logs", **settings):
     policy = DisclosurePolicy(min_transition_count=min_transition_count)
-    logs = SiteLogs(directory, SiteSettings(directory / data_name, disclosure=policy, **settings))
+    logs = SiteLogs(directory, SiteSettings(directory / data_name, disclosure=policy, thread_count=1, **settings))
     return closing(logs.select_stem(stem, CONFIG))
 
 
@@ -201,7 +201,7 @@ def test_renamed_and_edited_episode_stays_held_out(tmp_path, change):
             target[f"data/{name}/actions"] = episode["actions"][rows]
             target[f"data/{name}/obs/top_image"] = episode["obs/top_image"][rows] ^ (change == "encoded again")
     with open_source(tmp_path) as log_source:
-        names = [episode.name for episode in log_source.logs.episodes[log_source._is_held_out]]
+        names = [episode.name for episode in log_source.logs.episodes[log_source.batch.is_held_out]]
     assert (len(names), len(set(names))) == (4, 2)
 
 
@@ -234,7 +234,7 @@ def test_reencoded_copy_of_a_provisionally_held_out_episode_gets_its_side(tmp_pa
             for images in demo["obs"].values():
                 images[:] = images[:] ^ 1
     with open_source(tmp_path, min_transition_count=minimum) as source:
-        names = [episode.name for episode in source.logs.episodes[source._is_held_out]]
+        names = [episode.name for episode in source.logs.episodes[source.batch.is_held_out]]
     assert len(names) == 4 and names[:2] == names[2:]
 
 

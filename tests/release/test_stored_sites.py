@@ -61,7 +61,7 @@ def start_site(directory):
     commit_start_settings(directory, load_settings(directory))
     with closing(SiteLogs(directory, load_settings(directory), is_daemon=True)) as logs:
         source = logs.select_stem(STEM)
-        return source.logs, [episode.name for episode in source.logs.episodes[source._is_held_out]]
+        return source.logs, [episode.name for episode in source.logs.episodes[source.batch.is_held_out]]
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])

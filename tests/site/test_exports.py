@@ -327,7 +327,9 @@ async def test_rotation_outlasts_its_held_out_episodes_but_not_its_logs(
     assert measure_logged_ratio(export_path, variant) < 0.7
     with closing(SiteLogs(site_directory, load_settings(site_directory))) as logs:
         source = logs.select_stem(trained_model[2].stem)
-        paths = [Path(episode.path) for episode in source.logs.episodes[source._is_held_out | (change == "replaced")]]
+        paths = [
+            Path(episode.path) for episode in source.logs.episodes[source.batch.is_held_out | (change == "replaced")]
+        ]
     for path in paths:
         path.unlink()
         if change == "unreadable":

@@ -1,5 +1,6 @@
 """Clips: the units of random access. A clip holds all frames of up to 64 consecutive windows of one episode."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.logs import Logs
-from coframe.datasets.reader import LogError, Values
+from coframe.datasets.reader import LogError, StoreUnavailableError, Values, require_store
 from coframe.datasets.steps import Step, average_step_actions, find_step_ends
 from coframe.model.data import Episodes
 from coframe.model.formats import Int16Array
@@ -22,6 +23,10 @@ from coframe.model.variety import compute_thumbnails
 
 WINDOWS_PER_CLIP = 64
 _MAX_CONSECUTIVE_FAILURES = 256  # Bounds the work when the whole volume is unavailable.
+
+_MAX_SKIP_FACTOR = 4
+
+ClipKey = tuple[int, int]  # The episode's id, and the clip's first frame.
 
 _logger = structlog.get_logger()
 
@@ -98,6 +103,20 @@ class ClipReader:
         episode_index = int(np.searchsorted(self._clip_offsets, index, side="right")) - 1
         return episode_index, (index - int(self._clip_offsets[episode_index])) * WINDOWS_PER_CLIP
 
+    def get_clip_key(self, index: int) -> ClipKey:
+        episode_index, start = self.locate_clip(index)
+        return int(self.logs.episodes.ids[episode_index]), start
+
+    def order_clips(self, episode_weights: Values | None, generator: np.random.Generator) -> Iterator[int]:
+        """Yield the clip indices in a random order, in which a clip precedes others in proportion to its weight."""
+        if episode_weights is None:
+            return permute_lazily(self.clip_count, generator)
+        weights = episode_weights.repeat(np.diff(self._clip_offsets))
+        order = np.argsort(generator.exponential(size=len(weights)) / weights)
+        if not self.logs.listing.is_complete:  # Taking all clips of the batch would undo the weights.
+            order = order[: max(len(order) // _MAX_SKIP_FACTOR, math.ceil(weights.sum() / weights.max()))]
+        return map(int, order)
+
     def find_clips(self, episode_ids: NDArray[np.uint64], starts: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the indices of those clips, given by episode id and first frame, that the logs have."""
         ids = self.logs.episodes.ids
@@ -135,18 +154,25 @@ class ClipReader:
         self, read: Callable[[int], _Result], indices: Iterable[int]
     ) -> Generator[tuple[int, _Result], None, None]:
         """Yield each index with the result of `read`, which runs on several threads. Log and skip unreadable clips."""
+
+        def read_from_store(index: int) -> _Result:
+            with require_store():
+                return read(index)
+
         remaining, failure_count = iter(indices), 0
         pending: deque[tuple[int, Future[_Result]]] = deque()
         executor = ThreadPoolExecutor(self._thread_count)
         try:
             while failure_count < _MAX_CONSECUTIVE_FAILURES:
                 new_indices = islice(remaining, 2 * self._thread_count - 1 - len(pending))
-                pending.extend((index, executor.submit(read, index)) for index in new_indices)
+                pending.extend((index, executor.submit(read_from_store, index)) for index in new_indices)
                 if not pending:
                     return
                 index, future = pending.popleft()
                 try:
                     result = future.result()
+                except StoreUnavailableError:
+                    raise
                 except LogError as error:
                     if str(error) != self.failures.get(index):
                         _logger.warning("skipped unreadable frames", cause=str(error))

@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 import structlog
 from blake3 import blake3
 
+from coframe.datasets.store import FailedRequests
 from coframe.protocol.releases import RELEASE
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
@@ -32,6 +33,7 @@ PRAGMA synchronous = OFF;
 CREATE TABLE IF NOT EXISTS entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
 """
 
+_ABSENT = object()
 _logger = structlog.get_logger()
 _uncacheable_read_count = ContextVar("uncacheable_read_count", default=0)
 
@@ -102,31 +104,39 @@ class DiskCache:
             self._path.unlink()
 
     def list_keys(self, prefix: bytes, key_size: int) -> list[bytes]:
-        """SQLite does not check its index against a row, so a damaged file can yield a key of any type or size."""
+        """Return the oldest first. SQLite does not check its index, so a damaged file can yield any type or size."""
         with self._suppress_failures():
-            bounds = prefix, prefix + b"\xff" * 64
-            rows = self._connect().execute("SELECT key FROM entries WHERE key BETWEEN ? AND ?", bounds)
+            query = "SELECT key FROM entries WHERE key BETWEEN ? AND ? ORDER BY rowid"
+            rows = self._connect().execute(query, (prefix, prefix + b"\xff" * 64))
             return [key for (key,) in rows if isinstance(key, bytes) and len(key) == key_size]
         return []
+
+    def load_value(self, key: bytes, version: bytes, default: Any = None) -> Any:
+        """Return the value that is stored under `key` with an equal `version`, or else `default`."""
+        with self._suppress_failures():
+            for (entry,) in self._connect().execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchall():
+                if entry[:KEY_SIZE] == blake3(key + version + entry[KEY_SIZE:]).digest(KEY_SIZE):
+                    return pickle.loads(zlib.decompress(entry[KEY_SIZE:]))
+        return default
 
     def load_or_compute(
         self, key: bytes, version: bytes, compute: Callable[[], T], is_current: Callable[[T], bool] = lambda _: True
     ) -> T:
-        """Return the value that is stored under `key` with an equal `version`. Otherwise compute and store it."""
-        with self._suppress_failures():
-            rows = self._connect().execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchall()
-            for (entry,) in rows:
-                if entry[:KEY_SIZE] == blake3(key + version + entry[KEY_SIZE:]).digest(KEY_SIZE):
-                    value: T = pickle.loads(zlib.decompress(entry[KEY_SIZE:]))
-                    if is_current(value):
-                        return value
-        uncacheable_read_count = _uncacheable_read_count.get()
+        """Like `load_value`, but compute and store a value that is absent or not current."""
+        value: T = self.load_value(key, version, _ABSENT)
+        if value is not _ABSENT and is_current(value):
+            return value
+        failure_counts = _uncacheable_read_count.get(), FailedRequests.count
         value = compute()
-        if _uncacheable_read_count.get() == uncacheable_read_count:
-            self._store_value(key, version, value)
+        if (_uncacheable_read_count.get(), FailedRequests.count) == failure_counts:
+            self.store_value(key, version, value)
         return value
 
-    def _store_value(self, key: bytes, version: bytes, value: Any) -> None:
+    def delete_value(self, key: bytes) -> None:
+        with self._suppress_failures(), self._connect() as database:
+            database.execute("DELETE FROM entries WHERE key = ?", (key,))
+
+    def store_value(self, key: bytes, version: bytes, value: Any) -> None:
         content = zlib.compress(pickle.dumps(value, pickle.HIGHEST_PROTOCOL), 1)
         if len(content) < (size_limit := self._compute_size_limit()):
             with self._suppress_failures(), self._connect() as database:

@@ -3,14 +3,14 @@
 from collections.abc import Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
-from coframe.datasets.reader import BagReader, Frame, LogError, TrimmingReader, Values
+from coframe.datasets.progress import ProgressLog
+from coframe.datasets.reader import BagReader, Frame, LogError, TrimmingReader, Values, require_store
 from coframe.protocol.encoding import derive_bytes
 
 EpisodeKeys = NDArray[np.uint64]
@@ -157,12 +157,18 @@ def compute_content_keys(
     short_keys: dict[int, set[int]] = {}
     for frame_count, short_key in [] if short_episodes is None else short_episodes.tolist():
         short_keys.setdefault(frame_count, set()).add(short_key)
-    compute_key = partial(_compute_content_key, short_keys=short_keys)
+
+    def compute_key(episode: IndexedEpisode, episode_id: int) -> ContentKeys | LogError:
+        with require_store():
+            return _compute_content_key(episode, episode_id, short_keys=short_keys)
+
     keys, problems = np.zeros(len(episodes), CONTENT_KEYS_TYPE), {}
+    progress = ProgressLog("assigning episodes to training or evaluation", may_pause=False, total=len(episodes))
     with ThreadPoolExecutor(thread_count) as executor:
         for start in range(0, len(episodes), _EPISODES_PER_BATCH):
             batch = episodes[start : start + _EPISODES_PER_BATCH]
             for index, key in enumerate(executor.map(compute_key, batch, batch.ids.tolist()), start):
+                progress.report_count(index)
                 if isinstance(key, LogError):
                     problems[index] = str(key)
                 else:

@@ -15,9 +15,15 @@ from numpy.typing import NDArray
 from coframe.datasets.reader import BagReader, EpisodeReader, LogEpisode
 from coframe.protocol.encoding import derive_bytes
 
-# The 32 bytes of memory for each episode. A period of NaN is unknown.
+# The 40 bytes of memory for each episode. A period of NaN is unknown. `probability` is that of being in the batch.
 ROW_TYPE = np.dtype(
-    [("offset", np.int64), ("id", np.uint64), ("frame_count", np.int64), ("frame_period_s", np.float64)]
+    [
+        ("offset", np.int64),
+        ("id", np.uint64),
+        ("frame_count", np.int64),
+        ("frame_period_s", np.float64),
+        ("probability", np.float64),
+    ]
 )
 _LENGTH_SIZE = 8
 
@@ -75,7 +81,9 @@ class EpisodeFile:
         self._file.write(len(data).to_bytes(_LENGTH_SIZE, "little") + data)
         return offset
 
-    def append_episodes(self, source: EpisodeSource, episodes: Sequence[LogEpisode]) -> NDArray[np.void]:
+    def append_episodes(
+        self, source: EpisodeSource, episodes: Sequence[LogEpisode], probability: float
+    ) -> NDArray[np.void]:
         """Return a row of ROW_TYPE for each episode."""
         source_offset = self._append_record(source)
         rows = (
@@ -84,6 +92,7 @@ class EpisodeFile:
                 _derive_episode_id(source.recording_name, episode.name),
                 episode.frame_count,
                 episode.frame_period_s or np.nan,
+                probability,
             )
             for episode in episodes
         )
@@ -102,6 +111,7 @@ class EpisodeTable(Sequence[IndexedEpisode]):
         self.ids: NDArray[np.uint64] = rows["id"]
         self.frame_counts: NDArray[np.int64] = rows["frame_count"]
         self.frame_periods_s: NDArray[np.float64] = rows["frame_period_s"]
+        self.probabilities: NDArray[np.float64] = rows["probability"]
 
     def __len__(self) -> int:
         return len(self._rows)
@@ -118,7 +128,8 @@ class EpisodeTable(Sequence[IndexedEpisode]):
                 location = cast(BagReader, episode.source.reader).slice_location(episode.location, range(start, stop))
                 name = f"{episode.name}@{start}" if start else episode.name
                 parts.append(LogEpisode(name, episode.path, stop - start, episode.frame_period_s, location))
-            rows += [self._rows[next_index:index], self._file.append_episodes(episode.source, parts)]
+            part_rows = self._file.append_episodes(episode.source, parts, self.probabilities[index])
+            rows += [self._rows[next_index:index], part_rows]
             next_index = index + 1
         return EpisodeTable(self._file, np.concatenate([*rows, self._rows[next_index:]])) if rows else self
 

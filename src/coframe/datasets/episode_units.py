@@ -11,6 +11,7 @@ from coframe.datasets.disk_cache import derive_key
 from coframe.datasets.episode_table import IndexedEpisode
 from coframe.datasets.logs import Logs
 from coframe.datasets.naming import VECTOR_KINDS, VectorKind
+from coframe.datasets.progress import ProgressLog
 from coframe.datasets.ranges import find_unit_ratio
 from coframe.datasets.reader import LogError, Vectors
 from coframe.model.inputs import InputSpecification
@@ -54,7 +55,9 @@ def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, Un
     """Return the mismatch of each such episode, by its index. With an index cache, unchanged episodes are not read."""
     problems, cache = {}, logs.index_cache
     prefix = derive_key("unit mismatches", logs.path, logs.options, logs.actions.names, logs.states.names, inputs)
+    progress = ProgressLog("checking units", total=logs.episode_count)
     for index, episode in enumerate(logs.episodes):
+        progress.report_count(index)
         describe = partial(_describe_episode, logs, inputs, episode)
         files = episode.source.reader.describe_version(episode.location)
         version = derive_key(files, episode.frame_count, episode.source[1:])

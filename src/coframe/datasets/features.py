@@ -1,18 +1,29 @@
 """The stem's features of clips, computed once and then read from a cache on disk."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.datasets.clips import ClipFeatures, ClipReader
-from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key
+from coframe.datasets.clips import ClipFeatures, ClipKey, ClipReader
+from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files
 from coframe.datasets.episode_table import EpisodeTable
+from coframe.datasets.reader import require_store
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 
-_CLIP_KEY = struct.Struct("<QQ")  # The episode's id, and the clip's first frame.
+_CLIP_KEY = struct.Struct("<QQ")
+
+
+class _CachedClip(NamedTuple):
+    features: ClipFeatures
+    episode_version: bytes
+    action_keys: dict[str, tuple[str, ...]]  # By format family.
+    files: Sequence[Path]
+    files_version: bytes
 
 
 class FeatureReader:
@@ -21,32 +32,54 @@ class FeatureReader:
         reader: ClipReader,
         stem: Stem,
         cache: DiskCache | None,
-        check_episode: Callable[[EpisodeTable], None] = lambda _: None,
+        is_held_out: bool,
+        check_episode: Callable[[EpisodeTable], None],
     ) -> None:
         """`check_episode` raises LogError if the files no longer hold the one episode that it is given."""
         self.reader, self._stem, self._cache, self._check_episode = reader, stem, cache, check_episode
         logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
-        inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
-        self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count)
+        sources = [str(source.absolute()) for source in logs.listing.sources]
+        inputs = sources, logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
+        self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count, is_held_out)
+
+    def _has_action_keys(self, clip: _CachedClip) -> bool:
+        expected = self.reader.logs.selection.action_keys
+        return all(expected.get(family, keys) == keys for family, keys in clip.action_keys.items())
 
     def read_features(self, clip_index: int, on_frame: Callable[[], object] | None = None) -> ClipFeatures:
-        def compute_features() -> ClipFeatures:
+        def compute_clip() -> _CachedClip:
+            files_version = describe_files(files := episode.source.reader.list_files(episode.location))
             clip = self.reader.read_clip(clip_index, on_frame)
-            self._check_episode(episodes[episode_index : episode_index + 1])  # The files can change during the read.
-            return ClipFeatures.from_clip(clip, self._stem)
+            self._check_episode(table)  # The files can change during the read.
+            action_keys = self.reader.logs.selection.action_keys
+            return _CachedClip(ClipFeatures.from_clip(clip, self._stem), version, action_keys, files, files_version)
 
-        episodes, (episode_index, start) = self.reader.logs.episodes, self.reader.locate_clip(clip_index)
-        self._check_episode(episodes[episode_index : episode_index + 1])
+        def is_current(clip: _CachedClip) -> bool:
+            return clip.episode_version == version and self._has_action_keys(clip)
+
+        episode_index, _ = self.reader.locate_clip(clip_index)
+        self._check_episode(table := self.reader.logs.episodes[episode_index : episode_index + 1])
+        episode, key = table[0], self._key_prefix + _CLIP_KEY.pack(*self.reader.get_clip_key(clip_index))
+        content_version = episode.source.reader.describe_version(episode.location)
+        version = derive_key(content_version, episode.frame_count, episode.frame_period_s, episode.source[1:])
         if self._cache is None:
-            return compute_features()
-        episode = episodes[episode_index]
-        key = self._key_prefix + _CLIP_KEY.pack(int(episodes.ids[episode_index]), start)
-        files = episode.source.reader.describe_version(episode.location)
-        version = derive_key(files, episode.frame_count, episode.frame_period_s, episode.source[1:])
-        return self._cache.load_or_compute(key, version, compute_features)
+            return compute_clip().features
+        return self._cache.load_or_compute(key, b"", compute_clip, is_current).features
+
+    def _list_keys(self) -> list[bytes]:
+        return self._cache.list_keys(self._key_prefix, KEY_SIZE + _CLIP_KEY.size) if self._cache else []
 
     def list_cached_clips(self) -> NDArray[np.int64]:
         """Return the indices of the clips that the cache holds, unless their files have changed since."""
-        keys = self._cache.list_keys(self._key_prefix, KEY_SIZE + _CLIP_KEY.size) if self._cache else []
-        episode_ids, starts = np.frombuffer(b"".join(key[KEY_SIZE:] for key in keys), "<u8").reshape(-1, 2).T
+        clip_keys = b"".join(key[KEY_SIZE:] for key in self._list_keys())
+        episode_ids, starts = np.frombuffer(clip_keys, "<u8").reshape(-1, 2).T
         return self.reader.find_clips(episode_ids, starts.astype(np.int64))
+
+    def iterate_earlier_clips(self) -> Iterator[tuple[ClipKey, ClipFeatures]]:
+        """Yield the cached clips of any batch whose files are unchanged, newest first. They need no index."""
+        for key in reversed(self._list_keys()):
+            clip = self._cache and self._cache.load_value(key, b"")
+            with require_store():
+                is_current = clip and self._has_action_keys(clip) and describe_files(clip.files) == clip.files_version
+            if clip and is_current:
+                yield _CLIP_KEY.unpack(key[KEY_SIZE:]), clip.features

@@ -23,6 +23,7 @@ from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import (
     Columns,
     EpisodeProblem,
+    EpisodeSubset,
     FrameHandler,
     LogEpisode,
     LogError,
@@ -105,8 +106,11 @@ class _Reader(TrimmingReader):
                             frame = decode_image(bytes(image))[..., :: -1 if self.swaps_red_blue else 1]
                         on_frame(frame[::-1] if self.is_bottom_up[camera_index] else frame)
 
+    def list_files(self, location: _Location) -> list[Path]:
+        return [self.path, *location.linked_paths]
+
     def describe_version(self, location: _Location) -> object:
-        return describe_files([self.path, *location.linked_paths]), *filter(None, [location.first_row])
+        return describe_files(self.list_files(location)), *filter(None, [location.first_row])
 
     def get_untrimmed_start(self, location: _Location) -> tuple["_Reader", _Location, int]:
         reader = replace(self, assumptions=(*self.assumptions, "black_frames_are_recorded"))
@@ -284,7 +288,14 @@ def _limit_metadata_cache(file: h5py.File) -> None:
     file.id.set_mdc_config(config)
 
 
-def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
+def count_episodes(path: Path) -> int:
+    with attribute_errors(path), open_file(path) as file:
+        return max(1, len(_find_groups(path, file)[2]))
+
+
+def index_recording(
+    paths: Sequence[Path], options: LogOptions, allow_any_camera: bool, subset: EpisodeSubset | None = None
+) -> Recording:
     [path] = paths
     with attribute_errors(path), open_file(path) as file:
         _limit_metadata_cache(file)
@@ -354,7 +365,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         )
         is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
         recording.uses_swap_red_blue = is_encoded
-        for name in names:
+        for name in (name for index, name in enumerate(names) if subset is None or subset.has_episode(index)):
             group_name = "/" if format_name == "aloha" else f"/data/{name}"
             try:
                 with attribute_errors(f"{path}: {group_name}"):

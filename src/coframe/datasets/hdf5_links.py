@@ -10,9 +10,15 @@ from typing import Any
 import h5py
 import numpy as np
 
+from coframe.datasets.store import StorePath
+
+_STORE_LIMIT = "an HDF5 file in an object store must hold its own datasets"  # HDF5 would open local files or itself.
+
 
 def open_file(path: Path) -> h5py.File:
     """Open without a lock, which would make a recorder's append fail."""
+    if isinstance(path, StorePath):
+        return h5py.File(path.open("rb"), "r")
     try:
         return h5py.File(path, "r", locking=False)
     except OSError as error:
@@ -91,6 +97,8 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path], used_row_coun
         if link is None:
             return None  # The caller reports an absent key.
         if isinstance(link, h5py.ExternalLink):
+            if file.driver == "fileobj":
+                return f"{part} links to {link.filename}, but {_STORE_LIMIT}"
             paths.add(_resolve_path(item, link.filename))
         if (item := item.get(part)) is None:
             return (
@@ -98,6 +106,8 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path], used_row_coun
             )
         if not isinstance(link, h5py.HardLink):
             paths.add(Path(item.file.filename))
+    if file.driver == "fileobj" and (item.external or item.is_virtual):
+        return f"the dataset {item.name} is virtual or has external storage, but {_STORE_LIMIT}"
     paths.update(_resolve_path(item, name) for name, _, _ in item.external or ())
     for source in item.virtual_sources() if item.is_virtual else ():
         paths.add(path := _resolve_source_path(item, source))

@@ -1,6 +1,7 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
 from collections.abc import Callable, Sequence
+from enum import Enum, auto
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -29,7 +30,7 @@ from coframe.datasets.episode_keys import (
     compute_version_keys,
 )
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
-from coframe.datasets.reader import LogError, is_transient_error
+from coframe.datasets.reader import LogError, is_transient_error, require_store
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_FILE_MODE, lock_file, write_file_atomically
 
@@ -40,6 +41,14 @@ _KEY_VERSION = 2
 _MAX_ENCODING_COUNT = 3  # More episodes with an equal key and different frames share an idle start or a script.
 _ACTION_KEY_COUNT = 3  # Of an episode's last actions, of its first ones, and of those in float16.
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
+
+
+class BatchScope(Enum):
+    """What a batch is of the logs, which decides the sides that are stored. The file must not grow with large logs."""
+
+    ALL = auto()  # Every side is stored.
+    EVALUATION = auto()  # The sample that revisions are scored on. Its held-out episodes are stored.
+    TRAINING = auto()  # Any other sample. Nothing is stored.
 
 
 class Assignment(NamedTuple):
@@ -58,6 +67,7 @@ class _StoredKeys(NamedTuple):
     anchors: Anchors = NO_ANCHORS  # Sorted. Their keys are in `training` or `held_out`.
     short_episodes: EpisodeKeys = np.empty((0, 2), np.uint64)  # See `compute_content_keys`.
     ambiguous: EpisodeKeys = np.empty(0, np.uint64)  # The content keys of the episodes that are on neither side.
+    is_hashed: bool = False  # The site has trained on episodes that are not stored, so a hash decides each new side.
 
 
 class _Copies(NamedTuple):
@@ -93,6 +103,12 @@ def _replace_scripted_keys(action_keys: EpisodeKeys, content_keys: EpisodeKeys) 
     """Return `action_keys`, but the content key where over `_MAX_ENCODING_COUNT` distinct episodes share one."""
     keys, counts = np.unique(np.unique(np.stack([action_keys, content_keys], 1), axis=0)[:, 0], return_counts=True)
     return np.where(np.isin(action_keys, keys[counts > _MAX_ENCODING_COUNT]), content_keys, action_keys)
+
+
+def _select_by_hash(action_keys: EpisodeKeys, copies: _Copies) -> NDArray[np.bool_]:
+    """Return a tenth of the episodes, by their actions alone. The runs of a repeated script are not among them."""
+    is_unscripted = _replace_scripted_keys(copies.group_keys, ~copies.equal_keys) == copies.group_keys
+    return np.asarray(is_unscripted & (action_keys % np.uint64(EPISODES_PER_HELD_OUT) == 0))
 
 
 def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
@@ -141,10 +157,10 @@ class HeldOutSplit:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
-    def load_known_keys(self) -> EpisodeKeys:
-        """Return the keys of both sides, which include the id of each episode that the site has used."""
+    def load_known_keys(self, scope: BatchScope = BatchScope.ALL) -> EpisodeKeys:
+        """Return the stored keys, which include each episode's id. For a sample, those of the training side."""
         training_keys, held_out_keys, *_ = self._load_keys()
-        return np.concatenate([training_keys, held_out_keys])
+        return np.concatenate([training_keys, held_out_keys]) if scope == BatchScope.ALL else training_keys
 
     def divide_joined_episodes(self, episodes: EpisodeTable) -> EpisodeTable:
         """Divide each episode of a bag that joins earlier episodes of both sides, so that each part keeps its side."""
@@ -171,12 +187,14 @@ class HeldOutSplit:
         transition_counts: NDArray[np.int64],
         is_eligible: NDArray[np.bool_],
         reading_key: bytes = b"",
+        scope: BatchScope = BatchScope.ALL,
     ) -> Assignment:
         """Durably assign the new episodes, of which only eligible ones can be held out.
 
         `reading_key` identifies the options and the reader, on which the keys of an episode's content depend.
         """
-        with lock_file(self._path.with_suffix(".lock")):  # The daemon and a command may both find new episodes.
+        # The daemon and a command may both find new episodes.
+        with lock_file(self._path.with_suffix(".lock")), require_store() as check_requests:
             training_keys, held_out_keys, contents, is_legacy, *_ = stored = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
@@ -273,7 +291,8 @@ class HeldOutSplit:
             is_training = is_assigned & ~is_new & ~is_held_out
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
-            is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
+            is_hashed = stored.is_hashed or scope != BatchScope.ALL
+            is_provisional = not is_hashed and bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
             counts = None if is_provisional else transition_counts
             read_contents = np.stack([read_version_keys, content_keys, *action_keys], 1)[is_read]
             contents = np.concatenate([read_contents, contents[~np.isin(contents[:, 0], read_contents[:, 0])]])
@@ -283,7 +302,12 @@ class HeldOutSplit:
             training_actions = contents[np.isin(contents[:, 1], training_keys), 2:]
             is_training_copy = is_training | np.isin(shared_keys, training_actions).any(axis=0)
             is_candidate = is_new & ~np.isin(copies.group_keys, copies.group_keys[is_training_copy])
-            self._hold_out_new(ids, copies, counts, is_eligible, is_candidate, is_held_out)
+            if is_hashed:
+                is_held_out |= is_candidate & is_eligible & _select_by_hash(action_keys[2], copies)
+            else:
+                self._hold_out_new(ids, copies, counts, is_eligible, is_candidate, is_held_out)
+            if scope == BatchScope.TRAINING:
+                return Assignment(is_held_out, problems, version_keys, is_ambiguous)
             keys = np.stack(
                 [
                     version_keys,
@@ -298,6 +322,11 @@ class HeldOutSplit:
                 1,
             )
             is_stored = is_read & ~(is_held_out & is_new & is_provisional)
+            if scope == BatchScope.EVALUATION:
+                is_stored &= is_held_out
+                contents = contents[~np.isin(contents[:, 0], read_version_keys[is_read & ~is_stored])]
+                matches, owners = matches[is_stored[owners]], owners[is_stored[owners]]
+                is_continued[:] = False
             anchors, anchor_owners = _collect_anchors(compute_anchors, episodes, is_stored)
             training_keys = np.append(training_keys, anchors[~is_held_out[anchor_owners], KEY])
             held_out_keys = np.append(held_out_keys, anchors[is_held_out[anchor_owners], KEY])
@@ -312,8 +341,11 @@ class HeldOutSplit:
                 "short_episodes": np.unique(np.vstack([stored.short_episodes[~is_continued], short_episodes]), axis=0),
                 "ambiguous": np.union1d(stored.ambiguous, content["prefix"][is_ambiguous]),
                 "contents": contents,
-                "key_version": np.array([_KEY_VERSION]),
+                "is_hashed": np.array([is_hashed]),
             }
+            if not is_legacy or scope == BatchScope.ALL:  # Other batches still need the rules for release 0.3.0.
+                sides["key_version"] = np.array([_KEY_VERSION])
+            check_requests()
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
             return Assignment(is_held_out, problems, version_keys, is_ambiguous)
 
@@ -378,6 +410,7 @@ class HeldOutSplit:
                 anchors=sides.get("bag_anchors", keys.anchors),
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
                 ambiguous=sides.get("ambiguous", keys.ambiguous),
+                is_hashed=bool(np.any(sides.get("is_hashed", False))),
             )
         except (safetensors.SafetensorError, KeyError) as error:
             raise IntegrityError(

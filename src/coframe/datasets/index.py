@@ -1,23 +1,23 @@
 """Index the recordings below a path, and reduce them to one set of named columns."""
 
-import importlib
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import chain, pairwise, tee
+from itertools import chain
 from pathlib import Path
-from types import ModuleType
 
 import msgspec
 import numpy as np
 
 from coframe.datasets.assumptions import Ambiguity, group_ambiguities
-from coframe.datasets.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
+from coframe.datasets.catalog import Catalog
+from coframe.datasets.discovery import EXPECTED_LOGS, Findings, FoundRecording, import_reader
 from coframe.datasets.disk_cache import DiskCache, load_or_read
 from coframe.datasets.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
+from coframe.datasets.listing import Listing, draw_listing
 from coframe.datasets.logs import Logs, is_match
 from coframe.datasets.naming import (
     VECTOR_KINDS,
@@ -34,7 +34,8 @@ from coframe.datasets.naming import (
     split_words,
 )
 from coframe.datasets.options import LogOptions
-from coframe.datasets.reader import ChoiceError, Columns, LogError, Recording
+from coframe.datasets.progress import ProgressLog
+from coframe.datasets.reader import ChoiceError, Columns, LogError, Recording, require_store
 from coframe.datasets.selection import (
     BAG_FORMATS,
     InputGroup,
@@ -50,15 +51,6 @@ PoolNames = tuple[tuple[str, ...], tuple[str, ...]]  # Of the pool's action colu
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
 _MAX_AMBIGUOUS_SHARE = 1 / 3  # Of the logs' bytes.
-_EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
-
-
-def _import_reader(module_name: str, path: Path) -> ModuleType:
-    try:
-        return importlib.import_module(f"coframe.datasets.{module_name}")
-    except ModuleNotFoundError as error:
-        advice = "run pip install '.[logs]' in the Coframe checkout"
-        raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
 
 
 def _index_usable_camera(
@@ -102,7 +94,8 @@ def _index_recording(
     found: FoundRecording,
 ) -> Recording | LogError:
     def load_recording(**arguments: frozenset[tuple[str, int]]) -> Recording:
-        index_files = partial(_import_reader(found.module_name, found.paths[0]).index_recording, **arguments)
+        subset = {"subset": found.subset} if found.subset else {}
+        index_files = partial(import_reader(found.module_name, found.paths[0]).index_recording, **arguments, **subset)
         # The other options apply after indexing.
         read_options = msgspec.structs.replace(
             options, episodes=(), frame_stride=None, check_ranges=True, static_camera=None, held_out=()
@@ -115,6 +108,7 @@ def _index_recording(
             partial(_index_usable_camera, index_files, found.paths, options, allow_any_camera),
             read_options,
             is_any_camera,
+            found.subset,
             *map(sorted, arguments.values()),
             list_linked_files=lambda result: sorted(result.linked_paths),
         )
@@ -143,58 +137,12 @@ def _index_selected_recording(
     used_columns: tuple[Columns, Columns] | None,
     found: FoundRecording,
 ) -> Recording | LogError:
-    return index_selected_inputs(
-        lambda selected: _index_recording(selected, allow_any_camera, cache, used_columns, found), options, selection
-    )
-
-
-def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
-    """The files of a split bag are in one directory, and their names differ only in digits."""
-    if found is None or found.module_name != BAG_MODULE:
-        return None
-    name = found.paths[0].name.removesuffix(".zstd")  # A killed recorder leaves its last file uncompressed.
-    # An episode's number stays in the key, because a simulator can reset between two files without a pause.
-    words = pairwise(["", *split_words(name)])
-    return found.paths[0].parent, " ".join(word for before, word in words if word.isalpha() or before in _EPISODE_WORDS)
-
-
-def _mark_split_candidates(recordings: Iterator[FoundRecording]) -> Iterator[tuple[FoundRecording, bool]]:
-    previous_key = None
-    for found, following in pairwise(chain(recordings, [None])):
-        if found is not None:
-            key = _get_split_key(found)
-            yield found, key is not None and key in (previous_key, _get_split_key(following))
-            previous_key = key
-
-
-def _read_time_span(
-    cache: DiskCache | None, candidate: tuple[FoundRecording, bool]
-) -> tuple[FoundRecording, tuple[int, int] | None]:
-    found, can_be_split = candidate
-    if can_be_split:
-        read_time_span = partial(_import_reader("ros.bag", found.paths[0]).read_time_span, found.paths[0])
-        with suppress(LogError):  # Indexing the file reports it.
-            return found, load_or_read(cache, found.paths[0], found.iterate_files(), read_time_span, "time span")
-    return found, None
-
-
-def _join_split_bags(
-    recordings: Iterator[FoundRecording], gap_ns: int, workers: Workers, cache: DiskCache | None
-) -> Iterator[FoundRecording]:
-    """Join each file of a split bag to the previous one if it starts where that one ends."""
-    joined, previous_span = None, None
-    for found, span in workers.map_items(partial(_read_time_span, cache), _mark_split_candidates(recordings)):
-        if joined and span and previous_span and _get_split_key(found) == _get_split_key(joined):
-            # Messages of different topics are written slightly out of order. Two robots' bags overlap far more.
-            max_overlap = min(gap_ns, previous_span[1] - previous_span[0]) // 10
-            if -max_overlap <= span[0] - previous_span[1] <= gap_ns:
-                joined, previous_span = joined._replace(paths=joined.paths + found.paths), span
-                continue
-        if joined:
-            yield joined
-        joined, previous_span = found, span
-    if joined:
-        yield joined
+    with require_store():
+        return index_selected_inputs(
+            lambda selected: _index_recording(selected, allow_any_camera, cache, used_columns, found),
+            options,
+            selection,
+        )
 
 
 @dataclass
@@ -243,11 +191,16 @@ def _describe_inputs(recording: Recording) -> str:
 
 class _IndexBuilder:
     def __init__(
-        self, path: Path, options: LogOptions, selection: InputSelection, used_columns: tuple[Columns, Columns] | None
+        self,
+        listing: Listing,
+        options: LogOptions,
+        selection: InputSelection,
+        used_columns: tuple[Columns, Columns] | None,
     ) -> None:
-        self._path, self._options, self._file = path, options, EpisodeFile()
+        self._listing, self._options, self._file = listing, options, EpisodeFile()
         self._selection, self._used_columns = selection, used_columns
         self.findings = Findings()
+        self.findings.add_findings(listing.findings)
         self._ambiguities: list[Ambiguity] = []
         self._named_problems: set[str] = set()  # The messages of unreadable episodes whose names are known.
         self._groups: dict[object, _Group] = {}
@@ -265,7 +218,7 @@ class _IndexBuilder:
         self._matched_patterns |= patterns
         return bool(patterns) or not self._options.episodes
 
-    def add_recording(self, recording: Recording) -> None:
+    def add_recording(self, recording: Recording, probability: float) -> None:
         findings = self.findings
         findings.missing += [message for name, message in recording.missing if self._is_selected(recording, name)]
         findings.unreadable += [
@@ -296,12 +249,9 @@ class _IndexBuilder:
                 recording.states.names,
             )
             group = self._groups.setdefault(key, _Group(replace(recording, reader=None, episodes=[])))
-            # The name stays the same if the logs move, or if the path changes from a recording to its directory.
-            name = (
-                self._path.absolute().name if recording.path == self._path else recording.path.relative_to(self._path)
-            )
-            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, str(name))
-            group.rows += self._file.append_episodes(source, episodes).tobytes()
+            name = self._listing.get_recording_name(recording.path)
+            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, name)
+            group.rows += self._file.append_episodes(source, episodes, probability).tobytes()
             group.recording_count += 1
             group.episode_count += 1 if recording.format in BAG_FORMATS else len(episodes)
 
@@ -408,8 +358,9 @@ class _IndexBuilder:
         return preferred
 
     def _check_selection(self) -> None:
-        path, findings = self._path, self.findings
-        unmatched = [str(pattern) for pattern in self._options.episodes if pattern not in self._matched_patterns]
+        path, findings = self._listing, self.findings
+        patterns = self._options.episodes if self._listing.is_complete else ()  # Other batches can have them.
+        unmatched = [str(pattern) for pattern in patterns if pattern not in self._matched_patterns]
         file_problems = [message for message in findings.unreadable if message not in self._named_problems]
         file_problems += [item.message for item in self._ambiguities if not item.name]
         if unmatched and file_problems and self._groups:  # The unreadable files can hold those episodes.
@@ -486,7 +437,7 @@ class _IndexBuilder:
         self._add_summary_notes(reference, episodes)
         inputs = reference.available_cameras, reference.cameras, reference.actions, reference.states
         return Logs(
-            self._path,
+            self._listing,
             self._options,
             ", ".join(sorted(formats)),
             list(self._cameras),
@@ -527,7 +478,7 @@ def _compute_total_size(recordings: Iterable[FoundRecording]) -> int:
 
 
 def open_logs(
-    path: Path,
+    path: Path | Listing,
     options: LogOptions | None = None,
     *,
     allow_any_camera: bool = False,
@@ -538,7 +489,7 @@ def open_logs(
     pool_names: PoolNames | None = None,
     selection: InputSelection | None = None,
 ) -> Logs:
-    """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
+    """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those, or a listing.
 
     Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
     With `index_cache`, unchanged recordings are not read, and `workers` are not used.
@@ -548,28 +499,30 @@ def open_logs(
     With `selection`, recordings are read with its keys, and those without them are left out.
     """
     options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
-    if not path.exists():
-        raise LogError(f"{path} does not exist")
+    listing = path
+    if not isinstance(listing, Listing):
+        listing = draw_listing(
+            Catalog([listing]), options, np.random.default_rng(0), cache=index_cache, workers=workers
+        )
     selection = selection or InputSelection()
-    builder = _IndexBuilder(path, options, selection, used_columns)
-    found = find_recordings(path, builder.findings, set(), index_cache)
-    found, listed = tee(_join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache))
+    builder = _IndexBuilder(listing, options, selection, used_columns)
     index_recording = partial(
         _index_selected_recording, options, selection, allow_any_camera, index_cache, used_columns
     )
-    results = workers.map_items(index_recording, found)
-    choice_errors, recording_count = {}, 0
-    for result, found_recording in zip(results, listed, strict=True):
-        if isinstance(result, LogError):
+    results = workers.map_items(index_recording, listing.recordings)
+    choice_errors, recording_count, progress = {}, 0, ProgressLog("indexing recordings", total=len(listing.recordings))
+    for index, found in enumerate(listing.recordings):
+        if isinstance(result := next(results), LogError):
             builder.findings.unreadable.append(str(result))
             if isinstance(result, ChoiceError):
-                choice_errors[found_recording] = result
+                choice_errors[found] = result
         else:
-            builder.add_recording(result)
+            builder.add_recording(result, found.probability)
             recording_count += bool(result.episodes)
+        progress.report_count(index + 1)
     # A few ambiguous recordings do not cost the others. Their episodes are unknown, so file sizes are compared too.
     if choice_errors and not selection.action_keys and len(choice_errors) >= recording_count:
-        total_size = _compute_total_size(find_recordings(path, Findings(), set(), index_cache))
+        total_size = _compute_total_size(listing.recordings)
         if not recording_count or _compute_total_size(choice_errors) >= _MAX_AMBIGUOUS_SHARE * total_size:
             raise next(iter(choice_errors.values()))
     return replace(builder.build_logs(prefer_commands, pool_names), index_cache=index_cache)

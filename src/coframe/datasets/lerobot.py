@@ -12,16 +12,18 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
-import pyarrow.parquet as parquet
+import numpy as np
+import pyarrow
 
 from coframe.datasets.assumptions import Ambiguity, choose_assumption
 from coframe.datasets.lerobot_alignment import Alignment, VideoAligner, VideoClaim, index_video
-from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, read_footer, read_rows
+from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, open_parquet, read_footer, read_rows
 from coframe.datasets.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys, split_words
 from coframe.datasets.options import LogOptions, split_names
 from coframe.datasets.reader import (
     Columns,
     EpisodeProblem,
+    EpisodeSubset,
     LogEpisode,
     LogError,
     Recording,
@@ -29,10 +31,12 @@ from coframe.datasets.reader import (
     attribute_errors,
     describe_lfs_pointer,
 )
+from coframe.datasets.store import find_files
 from coframe.datasets.tabular import ColumnMasks, select_columns
 
 _INDEX_KEYS = ("timestamp", "frame_index", "episode_index", "index", "task_index")
 _DTYPE = re.compile(r"video|image|string|bool\w*|(float|u?int)\d*")
+_EPISODE_INDEX = re.compile(rb'{"episode_index": ?(\d{1,18}),')
 _MAX_REPORTED_UNLISTED_COUNT = 100_000
 
 
@@ -128,7 +132,11 @@ def _parse_entry(source: str, row: bytes | dict[str, Any], locate: Callable[[int
         return EpisodeProblem(name, f"{source}: {f'episode {name}: ' if name else ''}{type(error).__name__}: {error}")
 
 
-def _list_v2_locations(root: Path, info: _Info, video_keys: Sequence[str | None]) -> Iterator[_Entry]:
+def _list_v2_locations(
+    root: Path, info: _Info, video_keys: Sequence[str | None], subset: EpisodeSubset | None
+) -> Iterator[_Entry]:
+    """Omit the lines that plainly describe episodes outside `subset`, unless episodes can share a video."""
+
     def locate_episode(index: int, row: dict[str, Any]) -> Location:
         fields = {"episode_index": index, "episode_chunk": index // info.chunks_size}
         videos = tuple(
@@ -139,13 +147,20 @@ def _list_v2_locations(root: Path, info: _Info, video_keys: Sequence[str | None]
     path, video_template = root / "meta" / "episodes.jsonl", info.video_path or ""
     if cause := describe_lfs_pointer(path):
         raise LogError(cause)
+    subset = subset if "{episode_index" in (info.video_path or "{episode_index") else None
     with attribute_errors(path), path.open("rb") as lines:
         for number, line in enumerate(lines, 1):
+            if subset and (match := _EPISODE_INDEX.match(line)) and not subset.has_episode(int(match[1])):
+                continue
             if line := line.removeprefix(codecs.BOM_UTF8).strip():
                 yield _parse_entry(f"{path}, line {number}", line, locate_episode)
 
 
-def _list_v3_locations(root: Path, info: _Info, video_keys: Sequence[str | None]) -> Iterator[_Entry]:
+def _list_v3_locations(
+    root: Path, info: _Info, video_keys: Sequence[str | None], subset: EpisodeSubset | None
+) -> Iterator[_Entry]:
+    """With `subset`, list its episodes and all others in their videos, which the alignment needs."""
+
     def format_path(template: str, row: dict[str, Any], prefix: str, video_key: str = "") -> str:
         indices = {name: _parse_count(row, f"{prefix}/{name}") for name in ("chunk_index", "file_index")}
         return template.format(video_key=video_key, **indices)
@@ -163,20 +178,49 @@ def _list_v3_locations(root: Path, info: _Info, video_keys: Sequence[str | None]
     columns = ["episode_index", "length", "data/chunk_index", "data/file_index"]
     for key in filter(None, video_keys):
         columns += [f"videos/{key}/{name}" for name in ("chunk_index", "file_index", "from_timestamp", "to_timestamp")]
-    paths, data_files = sorted(root.glob("meta/episodes/[!.]*/[!.]*.parquet")), _DataFiles(root)
+    paths, data_files = find_files(root, "meta/episodes/[!.]*/[!.]*.parquet"), _DataFiles(root)
     if not paths:
         raise LogError(f"{root} has no file meta/episodes/*/*.parquet, expected at least 1")
-    for path in paths:
-        try:
-            with attribute_errors(path), parquet.ParquetFile(path) as file:
-                for batch in file.iter_batches(1024, columns=columns, use_threads=False):
-                    yield from (_parse_entry(str(path), row, locate_episode) for row in batch.to_pylist())
-        except LogError as error:
-            yield EpisodeProblem("", str(error))
+
+    def iterate_batches() -> Iterator[tuple[Path, Any]]:
+        for path in paths:
+            try:
+                with attribute_errors(path), open_parquet(path) as file:
+                    yield from ((path, batch) for batch in file.iter_batches(1024, columns=columns, use_threads=False))
+            except LogError as error:
+                yield path, error
+
+    def list_groups(batch: pyarrow.RecordBatch) -> Values:
+        """Return [camera, row]: a number that identifies the video, or the episode in the last row. NaN if invalid."""
+
+        def convert_column(name: str) -> Values:
+            with suppress(KeyError, ValueError, TypeError):
+                return np.asarray(batch[name].to_numpy(zero_copy_only=False), np.float64)
+            return np.full(len(batch), np.nan)
+
+        prefixes = [f"videos/{key}" for key in video_keys if key]
+        videos = [
+            convert_column(f"{key}/chunk_index") * 2**26 + convert_column(f"{key}/file_index") for key in prefixes
+        ]
+        return np.array([*videos, convert_column("episode_index")])
+
+    selected = []
+    for _, batch in iterate_batches() if subset else ():
+        if subset and not isinstance(batch, LogError):
+            groups = list_groups(batch)
+            selected.append(groups[:, np.isin(groups[-1] % subset.period, list(subset.remainders))])
+    selected_groups = np.hstack(selected) if selected else None
+    for path, batch in iterate_batches():
+        if isinstance(batch, LogError):
+            yield EpisodeProblem("", str(batch))
+            continue
+        if selected_groups is not None:
+            batch = batch.filter(np.any([*map(np.isin, list_groups(batch), selected_groups)], axis=0))
+        yield from (_parse_entry(str(path), row, locate_episode) for row in batch.to_pylist())
 
 
 def _list_data_paths(root: Path) -> Iterator[str]:
-    return (str(path.relative_to(root)) for path in root.glob("data/*/[!.]*.parquet"))
+    return (str(path.relative_to(root)) for path in find_files(root, "data/*/[!.]*.parquet"))
 
 
 class _DataFiles:
@@ -191,7 +235,7 @@ class _DataFiles:
         with (
             suppress(LogError),
             attribute_errors(path),
-            parquet.ParquetFile(path, metadata=read_footer(path).metadata, pre_buffer=False) as file,
+            open_parquet(path, metadata=read_footer(path).metadata) as file,
         ):
             batches = file.iter_batches(columns=["episode_index"], use_threads=False)
             return {index for batch in batches for index in batch["episode_index"].unique().to_pylist()}
@@ -207,7 +251,9 @@ class _DataFiles:
         return self._paths_by_episode.get(episode_index, declared_path)
 
 
-def _collect_locations(recording: Recording, info: _Info, entries: Iterator[_Entry]) -> list[Location]:
+def _collect_locations(
+    recording: Recording, info: _Info, entries: Iterator[_Entry], is_complete: bool
+) -> list[Location]:
     """Return each episode that the metadata describes in one way, and compare the totals with info.json."""
     root, locations, problems = recording.path, dict[int, Location](), dict[EpisodeProblem, None]()
     for entry in entries:
@@ -220,13 +266,13 @@ def _collect_locations(recording: Recording, info: _Info, entries: Iterator[_Ent
             recording.notes.append(f"the metadata of {root} repeats episode {entry.episode_index}, which is read once")
     recording.unreadable += problems
     listed = locations.keys() | {int(name) for name, _ in problems if name}
-    if isinstance(total := info.total_episodes, int) and total > len(listed):
+    if is_complete and isinstance(total := info.total_episodes, int) and total > len(listed):
         unlisted = (str(index) for index in range(total) if index not in listed)
         recording.missing += [
             EpisodeProblem(name, f"{root}: total_episodes is {total}, but the metadata does not list episode {name}")
             for name in islice(unlisted, min(total - len(listed), _MAX_REPORTED_UNLISTED_COUNT))
         ]
-    elif not problems:
+    elif is_complete and not problems:
         frame_count = sum(location.frame_count for location in locations.values())
         for key, count in (("total_episodes", len(listed)), ("total_frames", frame_count)):
             if getattr(info, key) not in (None, count):
@@ -277,13 +323,6 @@ def _align_videos(
                     f"{root / claim.video.path} is one of {len(claims)} copies of a video of {frame_count} frames, "
                     f"expected the {claim.frame_count} frames of episode {claim.episode_index}"
                 )
-    if claims_by_path:
-        paths = (path.relative_to(root) for path in root.glob("videos/**/[!.]*.mp4"))
-        recording.notes += [
-            f"{root / path} is not read: the metadata lists no episode in it"
-            for path in sorted(paths)
-            if recording.cameras[camera_index] in path.parts and str(path) not in claims_by_path
-        ]
     return results
 
 
@@ -293,14 +332,11 @@ def _add_episodes(
     root, excluded_names = recording.path, {name for name, _ in recording.unreadable}
     is_file = lru_cache(16)(lambda path: (root / path).is_file())  # In v3, consecutive episodes share their files.
     describe_pointer = lru_cache(16)(lambda path: describe_lfs_pointer(root / path))
-    unlisted_paths = set(_list_data_paths(root))
     alignments = [_align_videos(recording, locations, index, camera, fps) for index, camera in enumerate(cameras)]
     for location in locations:
-        unlisted_paths.discard(location.data_path)
-        name, paths = str(location.episode_index), [location.data_path]
+        name, paths = str(location.episode_index), location.list_paths()
         if name in excluded_names:
             continue
-        paths += [video.path for video in location.videos if video]
         results = [alignment.get(location.episode_index) for alignment in alignments]
         errors = (str(result) for result in results if isinstance(result, LogError))
         videos = [result for result in results if not isinstance(result, LogError)]
@@ -320,7 +356,24 @@ def _add_episodes(
         else:
             aligned = location._replace(videos=tuple(item.video if item else None for item in videos))
             recording.episodes.append(LogEpisode(name, str(root), location.frame_count, 1 / fps, aligned))
-    recording.notes += [f"{root / path} is not read: the metadata lists no episode in it" for path in unlisted_paths]
+
+
+def _note_unlisted_files(recording: Recording, locations: Sequence[Location]) -> None:
+    root, listed_paths = recording.path, {path for location in locations for path in location.list_paths()}
+    has_video = any(video and location.frame_count for location in locations for video in location.videos)
+    videos = (path.relative_to(root) for path in (find_files(root, "videos/**/[!.]*.mp4") if has_video else ()))
+    paths = [*(str(path) for path in videos if set(path.parts) & set(recording.cameras)), *_list_data_paths(root)]
+    recording.notes += [
+        f"{root / path} is not read: the metadata lists no episode in it" for path in paths if path not in listed_paths
+    ]
+
+
+def _keep_subset(recording: Recording, locations: Sequence[Location], subset: EpisodeSubset) -> None:
+    """Remove the episodes that were listed only for the alignment of the others."""
+    recording.linked_paths = {recording.path / path for path in {p for item in locations for p in item.list_paths()}}
+    lists: list[list[Any]] = [recording.episodes, recording.missing, recording.unreadable, recording.ambiguous]
+    for items in lists:
+        items[:] = [item for item in items if not item.name or subset.has_episode(int(item.name))]
 
 
 def _has_video(root: Path, entries: Iterator[_Entry]) -> bool:
@@ -352,7 +405,9 @@ def _parse_features(info_path: Path, info: _Info, options: LogOptions) -> tuple[
     return features, notes
 
 
-def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
+def index_recording(
+    paths: Sequence[Path], options: LogOptions, allow_any_camera: bool, subset: EpisodeSubset | None = None
+) -> Recording:
     [root] = paths
     info_path = root / "meta" / "info.json"
     with attribute_errors(info_path):
@@ -368,7 +423,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         candidates = [
             key
             for key in candidates
-            if features[key].dtype == "image" or _has_video(root, list_locations(root, info, [key]))
+            if features[key].dtype == "image" or _has_video(root, list_locations(root, info, [key], subset))
         ] or candidates
     cameras = choose_cameras(root, options, candidates, allow_any_camera, has_stored_order=True)
     action_keys, state_keys = choose_action_keys(root, options, keys), choose_state_keys(root, options, keys)
@@ -377,8 +432,16 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         f"the camera {key} of {root} has no video" for key in available_cameras if key not in candidates
     ]
     video_keys = [camera if features[camera].dtype == "video" else None for camera in cameras]
-    locations = _collect_locations(recording, info, list_locations(root, info, video_keys))
+    listed = subset
+    if subset and options.assume:  # Only its neighbors show that an episode's video is a copy of a shared one.
+        neighbors = {(index + step) % subset.period for index in subset.remainders for step in (-1, 0, 1)}
+        listed = EpisodeSubset(subset.period, frozenset(neighbors))
+    locations = _collect_locations(recording, info, list_locations(root, info, video_keys, listed), subset is None)
     _add_episodes(recording, locations, [features[camera] for camera in cameras], info.fps, options.assume)
+    if subset is None:
+        _note_unlisted_files(recording, locations)
+    else:
+        _keep_subset(recording, locations, subset)
 
     def iterate_episode_values(key: str) -> Iterator[Values]:
         for episode in recording.episodes:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from itertools import chain, islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import av
 import numpy as np
@@ -43,6 +43,9 @@ class Location(NamedTuple):
     data_path: str
     videos: tuple[VideoLocation | None, ...]  # For each camera; None if the parquet file holds its images.
 
+    def list_paths(self) -> list[str]:
+        return [self.data_path, *(video.path for video in self.videos if video)]
+
 
 class Footer(NamedTuple):
     metadata: parquet.FileMetaData
@@ -53,9 +56,16 @@ class Footer(NamedTuple):
         return [int(index) for index in np.flatnonzero((lowest <= episode_index) & (episode_index <= highest))]
 
 
+@contextmanager
+def open_parquet(path: Path, **options: Any) -> Iterator[parquet.ParquetFile]:
+    with path.open("rb") as file, parquet.ParquetFile(file, pre_buffer=False, **options) as parquet_file:
+        yield parquet_file
+
+
 @lru_cache(_CACHED_FOOTER_COUNT)
 def _parse_footer(path: Path, *_version: int) -> Footer:
-    metadata = parquet.read_metadata(path)
+    with open_parquet(path) as file:
+        metadata = file.metadata
     column_index = [column.path for column in metadata.schema].index("episode_index")
     episode_ranges = np.tile([-np.inf, np.inf], (metadata.num_row_groups, 1))
     for index in range(metadata.num_row_groups):
@@ -68,7 +78,7 @@ def _parse_footer(path: Path, *_version: int) -> Footer:
 def read_footer(path: Path) -> Footer:
     with attribute_errors(path):
         status = path.stat()
-        return _parse_footer(path, status.st_mtime_ns, status.st_size)
+        return _parse_footer(path, status.st_mtime_ns, status.st_ctime_ns, status.st_size)
 
 
 def _convert_column(table: pyarrow.Table, key: str) -> Values:
@@ -97,7 +107,7 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
     footer = read_footer(path)
     with (
         attribute_errors(path),
-        parquet.ParquetFile(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE, pre_buffer=False) as file,
+        open_parquet(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE) as file,
     ):
         # pyarrow ignores the names of absent columns.
         names = list({"episode_index", "frame_index", "timestamp", *keys})
@@ -209,7 +219,7 @@ def _iterate_images(path: Path, episode_index: int, key: str, rows: Sequence[int
     """Yield the encoded images at `rows` of the episode's row groups, which can be too large to load at once."""
     footer, remaining_rows, selected_rows = read_footer(path), list(reversed(rows)), set(rows)
     images, first_row = {}, 0
-    with parquet.ParquetFile(path, metadata=footer.metadata) as file:
+    with open_parquet(path, metadata=footer.metadata) as file:
         for batch in file.iter_batches(_IMAGES_PER_BATCH, footer.find_row_groups(episode_index), [key], False):
             for row in selected_rows.intersection(range(first_row, first_row + len(batch))):
                 images[row] = batch[key][row - first_row]["bytes"].as_py()
@@ -237,9 +247,11 @@ class LeRobotReader:
             )
         return Vectors(rows.get_times(self.fps)[frames.start : frames.stop], actions, states)
 
+    def list_files(self, location: Location) -> list[Path]:
+        return [self.root / path for path in location.list_paths()]
+
     def describe_version(self, location: Location) -> object:
-        paths = [location.data_path, *(video.path for video in location.videos if video)]
-        return describe_files(self.root / path for path in paths), location, self.fps
+        return describe_files(self.list_files(location)), location, self.fps
 
     def read_images(
         self, location: Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler

@@ -14,10 +14,12 @@ from numpy.typing import NDArray
 from coframe.datasets.discovery import Findings
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
+from coframe.datasets.listing import Listing
 from coframe.datasets.naming import find_counterparts
 from coframe.datasets.options import LogOptions
-from coframe.datasets.reader import Columns, Frame, LogError, Values, Vectors
+from coframe.datasets.reader import Columns, Frame, LogError, Values, Vectors, require_store
 from coframe.datasets.selection import InputGroup, InputSelection
+from coframe.datasets.store import parse_source
 from coframe.datasets.workers import Workers
 from coframe.model.stem import resize_frames
 
@@ -74,19 +76,20 @@ def _check_episode(
         ranges = [frames[start : start + _FRAMES_PER_CHECK] for start in frames[::_FRAMES_PER_CHECK]]
     else:
         ranges = [frames[:1], frames[-1:]][: len(frames)]
-    try:
-        for checked_frames in ranges:
-            vector_format.read_vectors(episode, checked_frames)
-        for camera_index in range(camera_count):
-            episode.source.reader.read_images(episode.location, camera_index, ranges, lambda _: None)
-    except LogError as error:
-        return str(error)
+    with require_store():
+        try:
+            for checked_frames in ranges:
+                vector_format.read_vectors(episode, checked_frames)
+            for camera_index in range(camera_count):
+                episode.source.reader.read_images(episode.location, camera_index, ranges, lambda _: None)
+        except LogError as error:
+            return str(error)
     return None
 
 
 @dataclass(frozen=True)
 class Logs:
-    path: Path
+    listing: Listing
     options: LogOptions
     format: str
     cameras: list[str]  # All cameras of the logs.
@@ -103,6 +106,11 @@ class Logs:
     has_column_choice: bool = False  # Some recording is left out, and lacks one of the columns.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
     incomplete_names: frozenset[tuple[str, str]] = frozenset()  # The (kind, name) of `Recording.incomplete_columns`.
+
+    @property
+    def path(self) -> Path:
+        """The first source."""
+        return self.listing.sources[0]
 
     @property
     def action_width(self) -> int:
@@ -147,10 +155,12 @@ class Logs:
         """
         is_named, unmatched = np.zeros(self.episode_count, bool), set(map(str, patterns))
         for index, episode in enumerate(self.episodes if patterns else ()):
-            recording = Path(episode.source.recording_name)
+            path = parse_source(episode.path)
+            source = self.listing.find_source(path)
+            recording = Path(source.absolute().name if path == source else path.relative_to(source))
             names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # The second is that of a whole bag.
             paths = [recording, *recording.parents[:-1], *(recording / name for name in names)]
-            names |= {str(root / path) for path in paths for root in (Path(), self.path.absolute())}
+            names |= {str(root / path) for path in paths for root in (Path(), source.absolute())}
             matches = {item for item in map(str, patterns) if any(is_match(name, item.rstrip("/")) for name in names)}
             is_named[index], unmatched = bool(matches), unmatched - matches
         return is_named, sorted(unmatched)

@@ -117,7 +117,7 @@ class _Matcher:
 
     def _index_again(self, options: LogOptions | None = None, **arguments: Any) -> Logs:
         options = options or self.logs.options
-        return open_logs(self.logs.path, options, allow_any_camera=True, **self._index_arguments, **arguments)
+        return open_logs(self.logs.listing, options, allow_any_camera=True, **self._index_arguments, **arguments)
 
     def select_pool_keys(self, inputs: InputSpecification) -> None:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
@@ -364,14 +364,14 @@ def match_logs(logs: Logs, stem: Stem, used_ids: EpisodeKeys = NO_KEYS) -> Match
             matcher.mismatches += filter(None, [unit_mismatch])
     matcher.check_cameras()
     matcher.mismatches += matcher.logs.ambiguities[:1]
-    if unmatched := matcher.logs.find_named_episodes(logs.options.held_out)[1]:
+    if logs.listing.is_complete and (unmatched := matcher.logs.find_named_episodes(logs.options.held_out)[1]):
         message = f"`held_out` has {format_names(unmatched)}, expected the name or the path of a usable episode"
         (matcher.exclusions if len(used_ids) else matcher.mismatches).append(message)
     step = matcher.choose_step()
     if matcher.mismatches:
         lines = "".join(f"\n  - {mismatch}." for mismatch in matcher.mismatches)
         raise MismatchError(
-            f"{logs.path} does not match the pool's inputs:{lines}\n"
+            f"{logs.listing} does not match the pool's inputs:{lines}\n"
             "Each setting is an option of `coframe site join`, and a key of [logs] in site.toml, which "
             "`coframe site apply` commits."
         )

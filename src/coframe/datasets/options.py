@@ -1,16 +1,20 @@
 """The options that select and interpret logs. docs/logs.md describes each."""
 
 import math
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import numpy as np
 from msgspec.structs import force_setattr
+from numpy.typing import NDArray
 
 from coframe.datasets.assumptions import get_statement
 
 MAX_FRAME_STRIDE = 256
 MAX_FRAME_SIDE = 512
 MAX_PIXEL_STEM_SIDE = 128
+MIN_AGE_FACTOR = 2.0**-16
 
 Names = str | tuple[str, ...] | None
 """One name, several names, or several names in one string with commas between them."""
@@ -31,6 +35,18 @@ _NAME_OPTIONS = (
 def split_names(names: Names) -> tuple[str, ...]:
     items = (names,) if isinstance(names, str) else names or ()
     return tuple(name.strip() for item in items for name in item.split(",") if name.strip())
+
+
+class SamplingWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How often a transition enters a site's buffer, relative to the others."""
+
+    source_weights: dict[str, Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]] = {}  # By path or URL. The default is 1.
+    half_life_days: Annotated[float, msgspec.Meta(ge=0.001, le=1e6)] | None = None  # By the files' modification times.
+
+    def compute_weights(self, source: Path, ages_s: NDArray[np.float64]) -> NDArray[np.float64]:
+        """The floor keeps old recordings in use if the recent ones are too few, or have a wrong time."""
+        factors = np.exp2(-ages_s / (86_400 * (self.half_life_days or math.inf)), dtype=np.float64)
+        return np.asarray(self.source_weights.get(str(source), 1.0) * factors.clip(min=MIN_AGE_FACTOR))
 
 
 class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

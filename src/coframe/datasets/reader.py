@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from coframe.datasets.assumptions import Ambiguity
 from coframe.datasets.disk_cache import mark_read_uncacheable
+from coframe.datasets.store import FailedRequests, StoreConfigError
 from coframe.protocol.errors import CoframeError
 
 Frame = NDArray[np.uint8]  # [height, width, 3], RGB
@@ -32,6 +33,23 @@ class ChoiceError(LogError):
     """The logs have several candidates for a key, and the options name none."""
 
 
+class StoreUnavailableError(LogError):
+    """A request to an object store failed. That says nothing about the logs, and a later attempt can succeed."""
+
+
+class EpisodeSubset(NamedTuple):
+    """The episodes whose index, modulo `period`, is among `remainders`."""
+
+    period: int
+    remainders: frozenset[int]
+
+    def has_episode(self, index: int) -> bool:
+        return index % self.period in self.remainders
+
+    def __repr__(self) -> str:
+        return f"{sorted(self.remainders)} of {self.period}"
+
+
 class Vectors(NamedTuple):
     """What the logs hold for each frame of a range, besides images."""
 
@@ -47,6 +65,9 @@ class EpisodeReader(Protocol):
 
     def read_images(self, location: Any, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
         """Call `on_frame` with each frame of the ascending `ranges`."""
+
+    def list_files(self, location: Any) -> Sequence[Path]:
+        """Return the files that hold the episode."""
 
     def describe_version(self, location: Any) -> object:
         """Return a value whose `repr` changes whenever the episode's content may have changed."""
@@ -146,11 +167,31 @@ def is_transient_error(error: LogError) -> bool:
 
 
 @contextmanager
+def require_store() -> Iterator[Callable[[], None]]:
+    """Replace the block's result or error with StoreUnavailableError if any request to a store failed meanwhile.
+
+    A block that writes its result calls the yielded check first.
+    """
+
+    def check_requests() -> None:
+        if FailedRequests.count != failure_count:
+            raise StoreUnavailableError(FailedRequests.latest_cause)
+
+    failure_count = FailedRequests.count
+    try:
+        yield check_requests
+    except (LogError, OSError):
+        check_requests()
+        raise
+    check_requests()
+
+
+@contextmanager
 def attribute_errors(path: Path | str) -> Iterator[None]:
     """Report a failure to read `path` as a LogError. The format libraries raise many types on corrupt input."""
     try:
         yield
-    except LogError:
+    except (LogError, StoreConfigError):
         raise
     except Exception as error:
         if _is_system_error(error):

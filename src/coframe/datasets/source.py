@@ -3,29 +3,27 @@
 import atexit
 import math
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, closing
-from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 import structlog
 
 from coframe.aggregation.validation import HORIZON
 from coframe.concurrency.background import BackgroundGate
-from coframe.datasets.clips import ClipFeatures, ClipReader, count_windows, join_windows, permute_lazily
-from coframe.datasets.disk_cache import READER_VERSION, DiskCache
-from coframe.datasets.episode_keys import NO_KEYS, compute_version_keys
-from coframe.datasets.episode_table import EpisodeTable
+from coframe.datasets.batch import BatchSettings, EpisodeBatch
+from coframe.datasets.clips import ClipFeatures, ClipKey, join_windows
+from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.features import FeatureReader
-from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
+from coframe.datasets.held_out import MIN_EPISODE_COUNT, BatchScope, HeldOutSplit
 from coframe.datasets.logs import Logs
-from coframe.datasets.matching import match_logs
+from coframe.datasets.matching import MismatchError
 from coframe.datasets.naming import is_camera_named
-from coframe.datasets.options import split_names
-from coframe.datasets.reader import LogError
+from coframe.datasets.options import SamplingWeights, split_names
+from coframe.datasets.progress import use_checkpoint
+from coframe.datasets.reader import LogError, StoreUnavailableError
 from coframe.datasets.transition_buffer import TransitionBuffer
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
@@ -36,6 +34,11 @@ DEFAULT_CACHE_BYTES = 32 << 20
 MINIMUM_TRANSITION_COUNT = 1536  # What a sample waits for, if `fill_cache` has not asked for more.
 _MINIMUM_EVALUATION_WINDOW_COUNT = 1536
 _MAX_READS_PER_TRANSITION = 8  # Bounds one call's work if most transitions are equal.
+_MAX_USELESS_BATCH_COUNT = 3
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.5, 60.0
+
+_Clips = Generator[tuple[ClipKey, ClipFeatures], None, None]
+_Callback = Callable[[], None] | None
 
 _logger = structlog.get_logger()
 
@@ -44,13 +47,6 @@ class ClipSample(NamedTuple):
     clips: list[ClipFeatures]  # Drawn without replacement.
     total_clip_count: int  # Without those that were drawn and are unreadable.
     total_window_count: int
-
-
-def _describe_reading(logs: Logs) -> bytes:
-    """Return a value that changes with whatever decides an episode's first camera and its actions as stored."""
-    names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
-    values = [getattr(logs.options, name) for name in names]
-    return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename, logs.options.assume])
 
 
 class LogSource:
@@ -69,70 +65,45 @@ class LogSource:
         feature_cache: DiskCache | None = None,
         split: HeldOutSplit | None = None,
         thread_count: int = 1,
+        weights: SamplingWeights | None = None,
+        index_batch: Callable[[], Logs] | None = None,
     ) -> None:
-        """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        self.logs, self._step, self.adjustments = match_logs(logs, stem, split.load_known_keys() if split else NO_KEYS)
-        self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
-        episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
-        self.logs = replace(self.logs, episodes=episodes)
-        self._is_held_out, self._is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
-        self._split, self._version_keys = split, np.empty(0, np.uint64)
-        self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
-        if split is not None:
-            self._assign_sides(split)
-        self._features = self._create_reader(1, is_held_out=False)
+        """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out.
+
+        If `logs` is a sample, it has the episodes for evaluations, and each refill calls `index_batch` for another.
+        """
+        self._settings = BatchSettings(stem, feature_cache, split, weights or SamplingWeights(), thread_count)
+        self.batch = EpisodeBatch(logs, self._settings, BatchScope.EVALUATION)
+        self.logs, self.adjustments = self.batch.logs, self.batch.adjustments
+        self.transition_count = self.batch.estimate_transition_count()  # If none is dropped, unreadable or repeated.
+        self._index_batch = None if logs.listing.is_complete else index_batch
+        self.latest_batch = self.batch
+        self.refill_problem: str | None = None  # Why no new transitions, or only those of `batch`, are loaded.
+        self._has_failed_batch = False
+        self._held_out_sample: tuple[tuple[int, int, bytes], Episodes] | None = None
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
         self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
         self._thread: threading.Thread | None = None
-        self._gate = BackgroundGate()
-
-    def _assign_sides(self, split: HeldOutSplit) -> None:
-        logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
-        transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-        is_eligible = (window_counts > 0) & (not logs.options.held_out)
-        self._is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
-            episodes, transition_counts, is_eligible, reading_key
-        )
-        if logs.options.held_out:
-            self._is_held_out |= split.add_copies(
-                logs.find_named_episodes(logs.options.held_out)[0], self._version_keys, reading_key
-            )
-        self._is_assigned, exclusions = ~is_ambiguous, []
-        self._is_assigned[list(problems)] = False
-        if is_ambiguous.any():
-            first = episodes[int(is_ambiguous.argmax())]
-            exclusions.append(
-                f"{is_ambiguous.sum():,} episodes are neither trained on nor held out, because they have the name "
-                f"of an episode of one side and the actions of the other; one is {first.name} of {first.path}"
-            )
-        if problems:
-            message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
-            if len(problems) == len(episodes):
-                raise LogError(f"{logs.path} has no readable episode; {message}")
-            exclusions.append(f"{message}; they are left out until the next rescan")
-        logs.findings.exclusions += exclusions
-        self.adjustments += exclusions
+        self._gate, self._stop_event = BackgroundGate(), threading.Event()
 
     @property
-    def transition_count(self) -> int:
-        """The transitions of the training episodes at the pool's step, if none is dropped, unreadable or repeated."""
-        return self._features.reader.window_count
+    def has_changed_episodes(self) -> bool:
+        """Whether some episodes are skipped until the logs are listed and indexed again."""
+        return self.batch.has_changed_episodes or self._has_failed_batch
 
     @property
     def frame_stride(self) -> int:
         """The frames of one model step: the option `frame_stride`, or their count at the logs' median frame rate."""
-        [median_stride] = self._step.compute_strides(np.array([self.logs.frame_period_s or np.nan]))
+        [median_stride] = self.batch.step.compute_strides(np.array([self.logs.frame_period_s or np.nan]))
         return self.logs.options.frame_stride or int(median_stride)
 
     @property
     def held_out_episode_count(self) -> int:
-        return int(self._is_held_out.sum())
+        return int(self.batch.is_held_out.sum())
 
     def list_training_keys(self) -> list[str]:
         """Return the version keys of the training episodes, sorted, in hexadecimal. Empty without a split."""
-        if self._split is None:
-            return []
-        return [f"{key:016x}" for key in np.sort(self._version_keys[self._is_assigned & ~self._is_held_out]).tolist()]
+        return self.batch.list_training_keys()
 
     @property
     def cached_bytes(self) -> int:
@@ -170,13 +141,12 @@ class LogSource:
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
         if self.fill_cache(min(count, MINIMUM_TRANSITION_COUNT), seed) == 0:
-            raise self._features.reader.create_empty_error()
+            raise self.batch.training.reader.create_empty_error()
         generator = create_generator(seed)
         with self._lock, self._buffer_lock:
             transitions = self._buffer.sample_transitions(count, generator)
-            if len(self._buffer.clips) < self._features.reader.clip_count:
-                indices = permute_lazily(self._features.reader.clip_count, generator)
-                self._start_refill(partial(self._load_clips, indices, count, None))
+            if self._index_batch or len(self._buffer.clips) < self.batch.training.reader.clip_count:
+                self._start_refill(partial(self._refill_buffer, count, generator))
         return transitions
 
     def find_static_cameras(self) -> list[bool]:
@@ -198,13 +168,13 @@ class LogSource:
         if self.fill_cache(0, seed) < min(max_count, MINIMUM_TRANSITION_COUNT):
             self.wait_for_refill()  # Filling would interrupt the preparation of the next round's sample.
         if self.fill_cache(min(max_count, MINIMUM_TRANSITION_COUNT), seed) == 0:
-            raise self._features.reader.create_empty_error()
+            raise self.batch.training.reader.create_empty_error()
         with self._buffer_lock:
             return self._buffer.sample_transitions(min(max_count, len(self._buffer)), create_generator(seed))
 
     def sample_episodes(self, count: int, transition_count: int, seed: bytes) -> Episodes:
         """Return up to `count` distinct windows of `transition_count` steps from the training episodes."""
-        return self._sample_windows(self._create_reader(transition_count, is_held_out=False), count, seed)
+        return self._sample_windows(self.batch.create_reader(transition_count, is_held_out=False), count, seed)
 
     def sample_held_out(self, count: int, transition_count: int, seed: bytes) -> Episodes:
         """Like `sample_episodes`, from the held-out episodes. For equal logs, the result depends only on `seed`."""
@@ -214,11 +184,21 @@ class LogSource:
                 f"{MIN_EPISODE_COUNT} of {HORIZON} steps or more with different actions, and a tenth more than "
                 "min_transition_count; to name them, set `held_out` under [logs]"
             )
-        return self._sample_windows(self._create_reader(transition_count, is_held_out=True), count, seed)
+        if (sample := self._held_out_sample) is None or sample[0] != (count, transition_count, seed):
+            episodes = self._sample_windows(self.batch.create_reader(transition_count, is_held_out=True), count, seed)
+            self._held_out_sample = sample = (count, transition_count, seed), episodes  # No round waits for it again.
+        return sample[1]
+
+    def load_samples_of(self, other: "LogSource", seed: bytes) -> None:
+        """Load what `other` has in memory, so that this source can replace it without delaying a round."""
+        self.start_filling(min(other._buffer.min_count, max(other.cached_count, 1)), seed)
+        self.wait_for_refill()
+        if other._held_out_sample is not None and self.held_out_episode_count:
+            self.sample_held_out(*other._held_out_sample[0])
 
     def sample_clips(self, max_window_count: int, seed: bytes) -> ClipSample:
         """Return random clips with windows of `HORIZON` steps: of the held-out episodes, or else of all."""
-        features = self._create_reader(HORIZON, is_held_out=self.held_out_episode_count > 0)
+        features = self.batch.create_reader(HORIZON, is_held_out=self.held_out_episode_count > 0)
         reader = features.reader
         clips = dict(reader.sample_windows(features.read_features, max_window_count, create_generator(seed)))
         if not clips:
@@ -239,20 +219,6 @@ class LogSource:
         with self._lock:
             self._stop_refill()
 
-    def _create_reader(self, transition_count: int, is_held_out: bool) -> FeatureReader:
-        logs = replace(self.logs, episodes=self.logs.episodes[self._is_assigned & (self._is_held_out == is_held_out)])
-        reader = ClipReader(logs, self._stem.frame_size, self._step, transition_count, self._thread_count)
-        return FeatureReader(reader, self._stem, self._feature_cache, partial(self._check_episode, is_held_out))
-
-    def _check_episode(self, is_held_out: bool, episode: EpisodeTable) -> None:
-        """A recorder can append to a file, but after a renumbering or an edit the index describes other episodes."""
-        if self._split is None or compute_version_keys(episode)[0] in self._version_keys:
-            return
-        # The stored sides do not tell a named episode from a training one, so only a rescan can assign a changed file.
-        if self.logs.options.held_out or not self._split.has_known_content(episode, is_held_out):
-            self.has_changed_episodes = True
-            raise LogError(f"{episode[0].path}: episode {episode[0].name} has changed since the logs were indexed")
-
     def _sample_windows(self, features: FeatureReader, count: int, seed: bytes) -> Episodes:
         generator, window_count = create_generator(seed), max(count, _MINIMUM_EVALUATION_WINDOW_COUNT)
         clips = dict(features.reader.sample_windows(features.read_features, window_count, generator))
@@ -261,12 +227,23 @@ class LogSource:
         windows = join_windows([clips[index] for index in sorted(clips)])
         return windows.select(generator.permutation(windows.episode_count)[:count])
 
-    def _start_refill(self, load_clips: Callable[[Callable[[], None]], None]) -> None:
+    def _start_refill(self, load_clips: Callable[[_Callback], None]) -> None:
         def run_refill() -> None:
-            try:
-                load_clips(self._gate.wait_until_released)
-            except CoframeError as error:
-                _logger.warning("the next sample is not prepared", cause=str(error))
+            delay_s = _MIN_RETRY_DELAY_S
+            while not self._gate.is_closed:
+                try:
+                    with use_checkpoint(self._gate.wait_while_suspended):
+                        return load_clips(self._gate.wait_until_released)
+                except StoreUnavailableError as error:
+                    self.refill_problem = f"the refill waits for the store: {error}"
+                    _logger.warning("the refill waits for the store", cause=str(error), delay_s=delay_s)
+                    self._stop_event.wait(delay_s)
+                    delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+                except (CoframeError, OSError) as error:
+                    if not self._gate.is_closed:
+                        _logger.warning("the next sample is not prepared", cause=str(error))
+                    return None
+            return None
 
         if not self.is_loading:
             self._stop_refill()
@@ -277,43 +254,84 @@ class LogSource:
     def _stop_refill(self) -> None:
         """Afterwards, only the caller changes the buffer."""
         self._gate.close()
+        self._stop_event.set()
         self.wait_for_refill()
         self._gate.reopen()
+        self._stop_event.clear()
         self._thread = None
         atexit.unregister(self.close)
 
-    def _fill_buffer(
-        self, transition_count: int, generator: np.random.Generator, on_frame: Callable[[], None] | None = None
-    ) -> None:
+    def _fill_buffer(self, transition_count: int, generator: np.random.Generator, on_frame: _Callback = None) -> None:
         """Take the clips on disk first, which are a random sample themselves, so that a restart decodes nothing."""
-        cached_indices = generator.permutation(self._features.list_cached_clips()).tolist()
-        excluded = set(cached_indices)
-        others = (i for i in permute_lazily(self._features.reader.clip_count, generator) if i not in excluded)
-        max_read_count = _MAX_READS_PER_TRANSITION * max(transition_count, MINIMUM_TRANSITION_COUNT)
+        features = self.batch.training
+        if self.logs.listing.is_complete:
+            cached_indices = generator.permutation(features.list_cached_clips()).tolist()
+            cached_clips = self._read_clips(self.batch, cached_indices, on_frame)
+        else:
+            cached_clips = (item for item in features.iterate_earlier_clips() if item[0] not in self._buffer.clips)
         # The bound excludes the cached clips: duplicates among them would use it up again after each restart.
-        self._load_clips(iter(cached_indices), math.inf, transition_count, on_frame)
+        self._add_clips(cached_clips, math.inf, transition_count)
         if len(self._buffer) < transition_count and not self._gate.is_closed:
-            self._load_clips(others, max_read_count, transition_count, on_frame)
+            max_read_count = _MAX_READS_PER_TRANSITION * max(transition_count, MINIMUM_TRANSITION_COUNT)
+            self._add_clips(self._draw_clips(self.batch, generator, on_frame), max_read_count, transition_count)
 
-    def _load_clips(
-        self,
-        indices: Iterator[int],
-        max_read_count: float,
-        target_count: int | None,
-        on_frame: Callable[[], None] | None,
-    ) -> None:
+    def _refill_buffer(self, transition_count: int, generator: np.random.Generator, on_frame: _Callback) -> None:
+        self._add_clips(self._draw_clips(self._open_batch() or self.batch, generator, on_frame), transition_count, None)
+
+    def _open_batch(self) -> EpisodeBatch | None:
+        """Return None if the source has only its first batch. After a mismatch, no other is trusted."""
+        try:
+            if self._index_batch is not None:
+                self.latest_batch = EpisodeBatch(self._index_batch(), self._settings, BatchScope.TRAINING)
+                return self.latest_batch
+        except StoreUnavailableError:
+            raise
+        except MismatchError as error:
+            self._index_batch, self.refill_problem = None, f"no further episodes are used until a rescan: {error}"
+            _logger.warning("no further episodes are used until a rescan", cause=str(error))
+        except LogError as error:
+            self._has_failed_batch = True
+            _logger.warning("skipped a batch of episodes", cause=str(error))
+        return None
+
+    def _draw_clips(self, batch: EpisodeBatch | None, generator: np.random.Generator, on_frame: _Callback) -> _Clips:
+        """Yield random clips of `batch`, and then of further batches while those have new ones."""
+        useless_count = 0
+        while batch is not None:
+            useless_count += 1
+            indices = batch.training.reader.order_clips(batch.training_weights, generator)
+            with closing(self._read_clips(batch, indices, on_frame)) as clips:
+                for item in clips:
+                    useless_count = 0
+                    yield item
+            batch = self._open_batch() if useless_count < _MAX_USELESS_BATCH_COUNT else None
+
+    def _read_clips(self, batch: EpisodeBatch, indices: Iterable[int], on_frame: _Callback) -> _Clips:
+        """Skip the clips that would add nothing to the buffer."""
+
+        def iterate_new_indices() -> Iterator[int]:
+            for index in indices:
+                if (key := reader.get_clip_key(index)) not in buffer.clips and key not in buffer.duplicate_keys:
+                    yield index
+
+        reader, buffer = batch.training.reader, self._buffer
+        try:
+            read_features = partial(batch.training.read_features, on_frame=on_frame)
+            with closing(reader.map_clips(read_features, iterate_new_indices())) as clips:
+                yield from ((reader.get_clip_key(index), clip) for index, clip in clips)
+        finally:
+            if dropped_count := reader.dropped_window_count:
+                _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")
+                reader.dropped_window_count = 0
+
+    def _add_clips(self, clips: _Clips, max_read_count: float, target_count: int | None) -> None:
         """Add clips until `max_read_count` transitions are read, or until the buffer has `target_count`."""
-        reader, buffer = self._features.reader, self._buffer
-        new_indices = (
-            index for index in indices if index not in buffer.clips and index not in buffer.duplicate_indices
-        )
-        with closing(reader.map_clips(partial(self._features.read_features, on_frame=on_frame), new_indices)) as clips:
-            for index, clip in clips:
+        with closing(clips):
+            for key, clip in clips:
                 with self._buffer_lock:
-                    buffer.add_clip(index, clip)
+                    self._buffer.add_clip(key, clip)
+                if self._index_batch is not None or self.logs.listing.is_complete:
+                    self.refill_problem = None
                 max_read_count -= len(clip.windows)
-                if self._gate.is_closed or max_read_count <= 0 or (target_count and len(buffer) >= target_count):
+                if self._gate.is_closed or max_read_count <= 0 or (target_count and len(self._buffer) >= target_count):
                     break
-        if dropped_count := reader.dropped_window_count:
-            _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")
-            reader.dropped_window_count = 0

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from coframe.datasets.clips import ClipFeatures
+from coframe.datasets.clips import ClipFeatures, ClipKey
 from coframe.model.data import Transitions, sample_indices
 
 
@@ -34,27 +34,27 @@ class TransitionBuffer:
 
     def __init__(self, max_size: int) -> None:
         self._max_size, self.size, self.min_count = max_size, 0, 1
-        self.clips: dict[int, ClipFeatures] = {}  # By clip index, oldest first.
+        self.clips: dict[ClipKey, ClipFeatures] = {}  # Oldest first.
         self._hashes: set[int] = set()
-        self.duplicate_indices: set[int] = set()  # Of the clips whose transitions other clips in `clips` all have.
+        self.duplicate_keys: set[ClipKey] = set()  # Of the clips whose transitions other clips in `clips` all have.
 
     def __len__(self) -> int:
         return len(self._hashes)
 
-    def add_clip(self, clip_index: int, clip: ClipFeatures) -> None:
+    def add_clip(self, key: ClipKey, clip: ClipFeatures) -> None:
         rows = {value: row for row, value in enumerate(_hash_transitions(clip)) if value not in self._hashes}
         if not rows:
-            self.duplicate_indices.add(clip_index)
+            self.duplicate_keys.add(key)
             return
         self._hashes.update(rows)
-        self.clips[clip_index] = clip = _select_transitions(clip, list(rows.values()))
+        self.clips[key] = clip = _select_transitions(clip, list(rows.values()))
         self.size += _get_size(clip)
         while self.size > self._max_size:
-            index, oldest = next(iter(self.clips.items()))
+            oldest_key, oldest = next(iter(self.clips.items()))
             if len(self) - len(oldest.windows) < self.min_count:
                 break
-            del self.clips[index]
-            self.duplicate_indices.clear()
+            del self.clips[oldest_key]
+            self.duplicate_keys.clear()
             self._hashes.difference_update(_hash_transitions(oldest))
             self.size -= _get_size(oldest)
 

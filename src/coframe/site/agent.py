@@ -18,6 +18,7 @@ from coframe.client.network_settings import build_client_options
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, Exchange, PoolClient
 from coframe.datasets import LogError
+from coframe.datasets.reader import StoreUnavailableError
 from coframe.model.formats import Int32Array
 from coframe.model.frame_encoder import EncoderError
 from coframe.protocol.config_files import ConfigError
@@ -163,7 +164,9 @@ class SiteAgent:
         contributor = LogContributor(self._directory, self._settings, is_daemon=True)
         try:
             if is_new:
-                with suppress(OSError):  # Such as a full disk. The session reports it and retries.
+                with suppress(
+                    OSError, StoreUnavailableError
+                ):  # Such as a full disk. The session reports it and retries.
                     await asyncio.to_thread(contributor.logs.load_index)
             while self.remaining_round_count != 0 and not self._needs_restart:
                 try:
@@ -302,7 +305,7 @@ class SiteAgent:
             await asyncio.to_thread(logs.prepare_sample, stem, config)
         except (LogError, EncoderError) as error:
             self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
-            if not read_manifest(self._directory).match_hash:
+            if not (isinstance(error, StoreUnavailableError) or read_manifest(self._directory).match_hash):
                 raise
             return
         except (IntegrityError, OSError) as error:  # Such as a damaged list of the held-out episodes, or a full disk.

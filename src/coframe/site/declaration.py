@@ -18,7 +18,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.site.disclosure_policy import DisclosurePolicy, pin_limits, select_stricter_limit
 from coframe.site.legacy_settings import read_legacy_pins, read_settings_copy
 from coframe.site.manifest import Manifest, read_manifest, update_manifest
-from coframe.site.settings import SiteSettings, convert_settings, read_settings_table
+from coframe.site.settings import SiteSettings, convert_settings, format_sources, read_settings_table
 
 _INPUT_KEYS = ("data", "logs")
 _DECLARED_KEYS = ("version", "max_submissions_per_day", "disclosure", *_INPUT_KEYS)
@@ -121,7 +121,7 @@ def _merge_versions(versions: SettingsVersions) -> SiteSettings:
 def list_changes(versions: SettingsVersions) -> list[Change]:
     def list_values(settings: SiteSettings) -> Table:
         return {
-            "data": settings.data and str(settings.data),
+            "data": format_sources(settings.sources),
             **{f"logs.{key}": value for key, value in asdict(settings.logs).items()},
             "max_submissions_per_day": settings.max_submissions_per_day,
             **{f"disclosure.{key}": value for key, value in asdict(settings.disclosure).items()},

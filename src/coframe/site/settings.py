@@ -1,17 +1,20 @@
 """``site.toml``: what an operator chooses for one site. ``docs/site.md`` describes each key."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import permutations
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
 import tomli_w
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
 from coframe.concurrency.resources import count_available_cores
 from coframe.datasets import LogOptions
-from coframe.protocol.config_files import convert_config, read_toml
+from coframe.datasets.options import SamplingWeights
+from coframe.datasets.store import parse_source
+from coframe.protocol.config_files import ConfigError, convert_config, read_toml
 from coframe.protocol.encoding import PositiveCount
 from coframe.site.disclosure_policy import LIMIT_FLOORS, DisclosurePolicy, LimitPins, PinnedLimits
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
@@ -19,10 +22,11 @@ from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 WEIGHTS_PER_THREAD = 1 << 25  # A slow core trains 500 steps of this many in about 150 s.
 _HEADER_START = "# Settings of this site; see docs/site.md."  # `site join` of every release writes it.
 _HEADER = f"{_HEADER_START} After an edit, run `coframe site apply` and restart `coframe site run`."
+_MAX_DEFAULT_DECODER_THREAD_COUNT = 8
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
-    data: Path | None = None
+    data: Any = None  # A Path, a tuple of several, or None. msgspec has no union of a custom type and an array.
     thread_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None  # See `select_thread_count`.
     max_disk_gb: PositiveNumber = 10.0
     max_submissions_per_day: PositiveCount = 200  # About twice what the default schedule asks for.
@@ -34,10 +38,28 @@ class SiteSettings(msgspec.Struct, frozen=True):
     # and by far more under an unlike camera. Set it where a controller loads the model (journal/site-adaptation.md).
     tuned_export_path: Path | None = None
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
+    sampling: SamplingWeights = msgspec.field(default_factory=SamplingWeights)
     network: NetworkSettings = NetworkSettings()
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
     # In version 2, `site join` writes no limit below LIMIT_FLOORS. Only an operator writes version 3.
     version: Literal[1, 2, 3] = 1
+
+    def __post_init__(self) -> None:
+        values = self.data if isinstance(self.data, list | tuple) else [] if self.data is None else [self.data]
+        if not all(isinstance(value, str | Path) for value in values) or self.data == []:
+            raise ValueError(f"Expected a path, a URL or a list of them in `data`, got {self.data!r}")
+        try:
+            sources = tuple(value if isinstance(value, Path) else parse_source(value) for value in values)
+        except ValueError as error:
+            raise ValueError(f"`data`: {error}") from error
+        force_setattr(self, "data", sources[0] if len(sources) == 1 else sources or None)
+
+    @property
+    def sources(self) -> tuple[Path, ...]:
+        return () if self.data is None else self.data if isinstance(self.data, tuple) else (self.data,)
+
+    def count_decoder_threads(self) -> int:
+        return self.thread_count or min(count_available_cores(), _MAX_DEFAULT_DECODER_THREAD_COUNT)
 
     def select_thread_count(self, weight_count: int = 0) -> int:
         """Return ``thread_count``, or by default enough threads to train ``weight_count`` weights within a round."""
@@ -75,8 +97,24 @@ def read_settings_table(directory: Path) -> dict[str, Any] | None:
     path = directory / SETTINGS_FILE_NAME
     if not path.exists() or not (table := read_toml(path)):
         return None
-    convert_config(table, SiteSettings, str(path))
+    settings = convert_config(table, SiteSettings, str(path))
+    sources = [str(_locate_source(directory, source)) for source in settings.sources]
+    for name in _resolve_weights(directory, settings.sampling).source_weights.keys() - sources:
+        raise ConfigError(f"{path}: `sampling.source_weights` has {name!r}, expected one of `data`: {sources}")
     return table if _HEADER_START.encode() in path.read_bytes() else table | {"version": 3}
+
+
+def _locate_source(directory: Path, source: Path) -> Path:
+    return source if source.is_absolute() else directory / source
+
+
+def _resolve_weights(directory: Path, weights: SamplingWeights) -> SamplingWeights:
+    """Spell each source as ``convert_settings`` does."""
+    try:
+        items = weights.source_weights.items()
+        return replace(weights, source_weights={str(_locate_source(directory, parse_source(k))): v for k, v in items})
+    except ValueError as error:
+        raise ConfigError(f"{directory / SETTINGS_FILE_NAME}: `sampling.source_weights`: {error}") from error
 
 
 def convert_settings(directory: Path, table: dict[str, Any], pins: LimitPins) -> SiteSettings:
@@ -85,7 +123,8 @@ def convert_settings(directory: Path, table: dict[str, Any], pins: LimitPins) ->
     return replace(
         settings,
         disclosure=replace(settings.disclosure, **_resolve_limits(settings, table.get("disclosure", ()), pins)),
-        data=settings.data and directory / settings.data,
+        data=tuple(_locate_source(directory, source) for source in settings.sources),
+        sampling=_resolve_weights(directory, settings.sampling),
         export_path=settings.export_path and directory / settings.export_path,
         tuned_export_path=settings.tuned_export_path and directory / settings.tuned_export_path,
     )
@@ -103,19 +142,31 @@ def restore_settings_file(directory: Path, declaration: str, network: NetworkSet
     write_settings_file(directory, f"{_HEADER}\n{declaration}\n{tomli_w.dumps({'network': values})}")
 
 
-def is_same_path(first: Path | None, second: Path | None) -> bool:
-    return first is not None and second is not None and first.resolve() == second.resolve()
+def has_same_sources(first: SiteSettings, second: SiteSettings) -> bool:
+    first_paths, second_paths = ([path.resolve() for path in item.sources] for item in (first, second))
+    return bool(first_paths) and first_paths == second_paths
+
+
+def check_sources(sources: Sequence[Path]) -> None:
+    for first, second in permutations(sources, 2):
+        if second.resolve().is_relative_to(first.resolve()):
+            raise ConfigError(f"`data` has {first} and {second}, expected sources of which none contains another")
+
+
+def format_sources(sources: Sequence[Path]) -> str | list[str] | None:
+    """Return the value of ``data``."""
+    return str(sources[0]) if len(sources) == 1 else list(map(str, sources)) or None
 
 
 def make_data_path_absolute(path: Path) -> Path:
     """Resolve ``path`` up to its last ``..``, which depends on the directories before it. Later links stay links."""
     parts = path.absolute().parts
     length = max((index + 1 for index, part in enumerate(parts) if part == ".."), default=1)
-    return Path(*parts[:length]).resolve().joinpath(*parts[length:])
+    return type(path)(*parts[:length]).resolve().joinpath(*parts[length:])
 
 
 def format_initial_settings(
-    data: Path | None,
+    data: Path | Sequence[Path] | None,
     proxy: str | None,
     log_options: LogOptions,
     limits: PinnedLimits,
@@ -139,7 +190,11 @@ def format_initial_settings(
     lines = [
         _HEADER,
         format_key("version", 2, None),
-        format_key("data", data and str(make_data_path_absolute(data)), "/srv/robot-logs"),
+        format_key(
+            "data",
+            format_sources([*map(make_data_path_absolute, SiteSettings(data or None).sources)]),
+            "/srv/robot-logs",
+        ),
         format_key("thread_count", None, defaults.select_thread_count()),
         *(format_key(key, None, getattr(defaults, key)) for key in ("max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),

@@ -8,20 +8,26 @@ import structlog
 
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.datasets import LogError, LogOptions, Logs, LogSource, MismatchError, open_logs
+from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.held_out import HeldOutSplit
+from coframe.datasets.listing import draw_listing
 from coframe.datasets.naming import find_counterparts, format_names
+from coframe.datasets.reader import StoreUnavailableError
 from coframe.datasets.selection import InputSelection, recover_selection
+from coframe.model.data import create_generator
 from coframe.model.stem import Stem
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_bytes
 from coframe.site.input_layout import InputLayout, hash_naming, keep_column_order
 from coframe.site.manifest import Manifest
-from coframe.site.settings import SiteSettings
+from coframe.site.settings import SiteSettings, check_sources, format_sources
 
 CACHE_DIRECTORY_NAME = ".coframe-cache"
 HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
 MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
+LISTING_TIMEOUT_S = 5.0  # The daemon lists the rest in the background.
+MIN_SAMPLED_FRAME_COUNT = 512_000  # Four times the default of min_transition_count.
 
 logger = structlog.get_logger()
 
@@ -31,22 +37,51 @@ def create_index_cache(directory: Path, settings: SiteSettings) -> DiskCache:
     return DiskCache(directory / CACHE_DIRECTORY_NAME / "index.sqlite", max_size)
 
 
-def open_site_logs(
-    directory: Path, settings: SiteSettings, manifest: Manifest | None = None, index_cache: DiskCache | None = None
-) -> Logs:
-    """Index the logs with the keys of ``manifest``. Without any, ``LogSource`` selects the pool's cameras."""
-    if settings.data is None:
+def open_catalog(directory: Path, settings: SiteSettings, index_cache: DiskCache) -> Catalog:
+    """Large logs are listed in part, or as they were at the latest rescan."""
+    if not settings.sources:
         raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
-    manifest = manifest or Manifest()
-    layout = manifest.layout
-    return open_logs(
-        settings.data,
-        settings.logs,
-        allow_any_camera=True,
-        index_cache=index_cache or create_index_cache(directory, settings),
-        pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
-        selection=manifest.selection,
-    )
+    check_sources(settings.sources)
+    return Catalog(settings.sources, index_cache, LISTING_TIMEOUT_S)
+
+
+def index_batch(
+    catalog: Catalog, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache, seed: bytes | None = None
+) -> Logs:
+    """Index a random batch with the keys of ``manifest``. Without any, ``LogSource`` selects the pool's cameras.
+
+    Without ``seed`` it is the batch for evaluations, which depends only on the catalog, and so is cached. It grows
+    until it is complete if the logs are too small for a hash to choose their held-out episodes.
+    """
+    layout, options, scale = manifest.layout, settings.logs, 1.0
+    generator = create_generator(seed or catalog.derive_fingerprint())
+    while True:
+        listing = draw_listing(
+            catalog, options, generator, scale, weights=settings.sampling, cache=index_cache, finds_held_out=not seed
+        )
+        try:
+            logs = open_logs(
+                listing,
+                options,
+                allow_any_camera=True,
+                index_cache=index_cache,
+                pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
+                selection=manifest.selection,
+            )
+            frame_count = (logs.episodes.frame_counts / logs.episodes.probabilities).sum()
+            if listing.has_all_listed or seed or frame_count >= MIN_SAMPLED_FRAME_COUNT:
+                return logs
+        except LogError as error:
+            can_grow = (options.episodes or not listing.recordings) and not listing.has_all_listed
+            if isinstance(error, StoreUnavailableError) or not can_grow:
+                raise
+        scale *= 4
+
+
+def open_site_logs(directory: Path, settings: SiteSettings, manifest: Manifest | None = None) -> Logs:
+    """Index the batch for evaluations, which has all episodes of small logs."""
+    index_cache = create_index_cache(directory, settings)
+    return index_batch(open_catalog(directory, settings, index_cache), settings, manifest or Manifest(), index_cache)
 
 
 def open_other_logs(directory: Path, settings: SiteSettings, manifest: Manifest) -> tuple[Logs, Manifest]:
@@ -54,7 +89,7 @@ def open_other_logs(directory: Path, settings: SiteSettings, manifest: Manifest)
     try:
         return open_site_logs(directory, settings, manifest), manifest
     except LogError as error:
-        if manifest.selection == InputSelection():
+        if manifest.selection == InputSelection() or isinstance(error, StoreUnavailableError):
             raise
         logs = open_site_logs(directory, settings)
         logger.warning("these logs are read with other keys than the site's", cause=str(error))
@@ -75,8 +110,8 @@ def migrate_selection(directory: Path, settings: SiteSettings, manifest: Manifes
     has_bags = any("bag" in group.selection.action_keys for group in groups)
     if has_bags and manifest.layout and not (selection.action_keys or settings.logs.action or may_choose):
         raise MismatchError(
-            f"{settings.data} has none of the episodes that the site has used, so its action topic is unknown; restore "
-            "them, or run `coframe site apply` to choose the topic of the present bags"
+            f"{format_sources(settings.sources)} has none of the episodes that the site has used, so its action topic "
+            "is unknown; restore them, or run `coframe site apply` to choose the topic of the present bags"
         )
     cameras = manifest.selection.cameras or selection.cameras
     return msgspec.structs.replace(manifest, selection=msgspec.structs.replace(selection, cameras=cameras))

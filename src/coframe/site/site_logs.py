@@ -1,20 +1,28 @@
 """A site's logs with its caches and its held-out episodes."""
 
+import math
 import secrets
+import threading
 import time
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
-from typing import cast
+from typing import NamedTuple, cast
 
 import numpy as np
 import structlog
+from msgspec.structs import replace
 
 from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
+from coframe.concurrency.background import BackgroundGate
 from coframe.datasets import LogError, Logs, LogSource
+from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.held_out import HeldOutSplit
+from coframe.datasets.progress import use_checkpoint
+from coframe.datasets.reader import StoreUnavailableError
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions
 from coframe.model.layout import get_parameter_count
@@ -29,20 +37,23 @@ from coframe.site.encoder_process import isolate_encoder
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.input_layout import InputLayout
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
-from coframe.site.settings import SiteSettings, is_same_path
+from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.site.site_inputs import (
     CACHE_DIRECTORY_NAME,
     HELD_OUT_FILE_NAME,
     MAX_INDEX_SHARE,
     create_index_cache,
     hash_match,
+    index_batch,
     keep_action_positions,
     migrate_selection,
+    open_catalog,
     open_other_logs,
-    open_site_logs,
     record_inputs,
 )
 
+RESCAN_TIMEOUT_S = 10.0
+_STOP_POLL_INTERVAL_S = 0.05
 _ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 
 logger = structlog.get_logger()
@@ -56,10 +67,43 @@ def _compute_round_size(config: PoolConfig) -> int:
     return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
 
 
+class _Index(NamedTuple):
+    catalog: Catalog
+    logs: Logs  # The batch for evaluations.
+    stored_manifest: Manifest  # As read before the index.
+    manifest: Manifest  # As the index used it.
+
+
+class _Rescan:
+    """Runs a job on a thread, which `gate` pauses and stops."""
+
+    def __init__(self, run_job: Callable[["_Rescan"], None]) -> None:
+        self.gate, self.error = BackgroundGate(), cast(Exception | None, None)
+        self.index: _Index | None = None  # None if the logs have not changed.
+        self.source: LogSource | None = None
+        self.thread = threading.Thread(target=self._run, args=(run_job,), daemon=True)
+        self.thread.start()
+
+    def _run(self, run_job: Callable[["_Rescan"], None]) -> None:
+        try:
+            with use_checkpoint(self.gate.wait_while_suspended):
+                run_job(self)
+        except Exception as error:  # The thread that takes the result raises it.
+            self.error = error
+
+    def stop(self) -> None:
+        self.gate.close()
+        while self.thread.is_alive():
+            if self.source is not None:
+                self.source.close()
+            self.thread.join(_STOP_POLL_INTERVAL_S)
+
+
 class SiteLogs:
     """The site's logs as a ``TransitionSource``.
 
-    The index is built on first use. It is rebuilt periodically, to include new recordings, and after any failure.
+    The index is built on first use, and again after any failure. A rescan prepares another source in the background,
+    which replaces the present one between two rounds.
     """
 
     def __init__(
@@ -77,10 +121,10 @@ class SiteLogs:
         self._directory = directory
         self._settings = settings
         self._is_daemon = is_daemon
-        self._logs: Logs | None = None
-        self._stored_manifest = self._manifest = Manifest()  # As read before the index, and as the index used it.
+        self._index: _Index | None = None
         self._layout: InputLayout | None = None  # That of `_source`.
         self._indexed_at = time.monotonic()
+        self._rescan: _Rescan | None = None
         self._source: LogSource | None = None
         self._stem: Stem | None = None
         self._isolated_stem: Stem | None = None  # Outlives each source, so that all use one encoder process.
@@ -91,93 +135,165 @@ class SiteLogs:
         self.sampled_transition_count = 0  # The distinct transitions that the latest sample was drawn from.
 
     def _discard_index(self) -> None:
-        self._logs = None
         self.close()
+        self._index = None
 
     @contextmanager
     def _discard_index_on_error(self) -> Iterator[None]:
         try:
             yield
+        except StoreUnavailableError:
+            raise
         except LogError:
             self._discard_index()
             raise
 
-    def load_index(self) -> Logs:
-        if self._logs is not None:
-            return self._logs
-        self._indexed_at = time.monotonic()
-        directory, settings = self._directory, self._settings
-        self._stored_manifest = read_manifest(directory)
+    def _build_index(self, catalog: Catalog) -> _Index:
+        directory, settings, stored = self._directory, self._settings, read_manifest(self._directory)
         if self._split is None:
-            self._manifest = migrate_selection(directory, settings, self._stored_manifest, may_choose=False)
-            logs = open_site_logs(directory, settings, self._manifest, self._index_cache)
+            manifest = migrate_selection(directory, settings, stored, may_choose=False)
+            logs = index_batch(catalog, settings, manifest, self._index_cache)
         else:
-            logs, self._manifest = open_other_logs(directory, settings, self._stored_manifest)
-        self._logs = logs
+            logs, manifest = open_other_logs(directory, settings, stored)
         logger.info(
-            "logs indexed",
+            "logs indexed" if logs.listing.is_complete else "a sample of the logs is indexed",
             episodes=logs.episode_count,
             transitions=logs.transition_count,
             missing_episodes=logs.missing_episode_count,
         )
-        return logs
+        return _Index(catalog, logs, stored, manifest)
+
+    def load_index(self) -> _Index:
+        if self._index is None:
+            self._indexed_at = time.monotonic()
+            self._index = self._build_index(open_catalog(self._directory, self._settings, self._index_cache))
+        return self._index
 
     def rescan_if_due(self) -> None:
+        """Start a rescan, or take its result. Only small logs are waited for, and only briefly."""
         if self._config is not None:  # Other files can have filled the disk, on which the next round cannot start.
             self._limit_caches(self._config)
-        has_changed = self._source is not None and self._source.has_changed_episodes
-        if has_changed or time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
-            self._discard_index()  # Deleted recordings must leave the buffer, also if the rescan fails.
-            self.load_index()
-            if self._stem is not None and self._config is not None:
-                self.prepare_sample(self._stem, self._round_config or self._config)
+        self._finish_rescan()
+        is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
+        if (index := self._index) is None or (source := self._source) is None:
+            if is_due:
+                self._discard_index()
+                self.load_index()
+        elif self._rescan is None and (is_due or source.has_changed_episodes or not index.catalog.is_current):
+            self._indexed_at = time.monotonic()
+            self._rescan = _Rescan(partial(self._run_rescan, index, source))
+            self._rescan.thread.join(RESCAN_TIMEOUT_S if index.logs.listing.is_complete else 0)
+            self._finish_rescan()
+
+    def _run_rescan(self, index: _Index, source: LogSource, rescan: _Rescan) -> None:
+        fingerprint = index.catalog.derive_fingerprint()
+        index.catalog.list_again()
+        needs_batch = index.logs.listing.has_all_listed or source.has_changed_episodes or source.refill_problem
+        if needs_batch or index.catalog.derive_fingerprint() != fingerprint:
+            while source.is_loading and not rescan.gate.is_closed:  # A round may be waiting for those cores.
+                time.sleep(_STOP_POLL_INTERVAL_S)
+            rescan.index = self._build_index(index.catalog)
+            rescan.source = self._create_source(rescan.index, cast(Stem, self._stem))
+            rescan.gate.wait_while_suspended()
+            rescan.source.load_samples_of(source, secrets.token_bytes(32))
+
+    def _finish_rescan(self) -> None:
+        """Deleted recordings must leave the buffer, also if the rescan fails. A failure of the store shows none."""
+        if (rescan := self._rescan) is None or rescan.thread.is_alive():
+            return
+        self._rescan = None
+        if isinstance(rescan.error, StoreUnavailableError):
+            logger.warning("the rescan is repeated after the next round", cause=str(rescan.error))
+            self._indexed_at = -math.inf
+        elif rescan.error is not None:
+            self._discard_index()
+            raise rescan.error
+        elif rescan.source is not None:
+            # Its refill can be waiting for a slow store.
+            threading.Thread(target=cast(LogSource, self._source).close, daemon=True).start()
+            self._source, self._index = None, rescan.index
+            self._adopt_source(rescan.source, cast(Stem, self._stem))
+
+    def _create_source(self, index: _Index, stem: Stem) -> LogSource:
+        def index_next_batch() -> Logs:
+            """A format that the first batch lacks gets its action keys from the first that has it."""
+            manifest = (self._index or index).manifest
+            logs = index_batch(index.catalog, settings, manifest, self._index_cache, secrets.token_bytes(32))
+            if (
+                self._is_daemon
+                and not logs.ambiguities
+                and logs.selection.action_keys.keys() - manifest.selection.action_keys.keys()
+            ):
+                self._add_action_keys(logs.selection.action_keys)
+            return keep_action_positions(logs, stem, manifest)
+
+        settings, thread_count = self._settings, self._settings.count_decoder_threads()
+        return LogSource(
+            keep_action_positions(index.logs, stem, index.manifest),
+            cast(Stem, self._isolated_stem),
+            feature_cache=self._feature_cache,
+            split=self._split
+            or HeldOutSplit(self._directory / HELD_OUT_FILE_NAME, self._split_min_count, thread_count),
+            thread_count=thread_count,
+            weights=settings.sampling,
+            index_batch=index_next_batch,
+        )
+
+    def _add_action_keys(self, action_keys: dict[str, tuple[str, ...]]) -> None:
+        def add_keys(manifest: Manifest) -> Manifest:
+            if (
+                index is None or manifest.selection != index.manifest.selection
+            ):  # `site apply` has committed other inputs.
+                return manifest
+            selection = replace(manifest.selection, action_keys=action_keys | manifest.selection.action_keys)
+            return replace(manifest, selection=selection)
+
+        if (index := self._index) is not None:
+            commit_manifest(self._directory, add_keys)
+            self._index = index._replace(
+                stored_manifest=add_keys(index.stored_manifest), manifest=add_keys(index.manifest)
+            )
+
+    def _adopt_source(self, source: LogSource, stem: Stem) -> None:
+        self._record_inputs(source, stem)
+        self._source, self._stem = source, stem
+        for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
+            logger.warning("a log file is unreadable", cause=problem)
+        for note in source.logs.findings.summarize() + source.adjustments:
+            logger.info("logs", note=note)
+        logger.info(
+            "logs matched",
+            training_transitions=source.transition_count,
+            held_out_episodes=source.held_out_episode_count,
+        )
 
     def select_stem(self, stem: Stem, config: PoolConfig | None = None) -> LogSource:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
+        if config is not None:  # Matching the logs writes files too.
+            self._config = config
+            self._limit_caches(config)
         if self._source is None or stem is not self._stem:
             self.close()
-            if config is not None:  # Matching the logs writes files too.
-                self._config = config
-                self._limit_caches(config)
             self._isolated_stem = isolated_stem = isolate_encoder(stem, self._isolated_stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             self._split_min_count = self._compute_required_count(self._round_config or self._config)
-            split = self._split or HeldOutSplit(
-                self._directory / HELD_OUT_FILE_NAME, self._split_min_count, self._settings.select_thread_count()
-            )
             with self._discard_index_on_error():
-                source = LogSource(
-                    keep_action_positions(self.load_index(), stem, self._manifest),
-                    isolated_stem,
-                    feature_cache=self._feature_cache,
-                    split=split,
-                    thread_count=self._settings.select_thread_count(),
-                )
-            self._record_inputs(source, stem)
-            self._source, self._stem = source, stem
-            for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
-                logger.warning("a log file is unreadable", cause=problem)
-            for note in source.logs.findings.summarize() + source.adjustments:
-                logger.info("logs", note=note)
-            logger.info(
-                "logs matched",
-                training_transitions=source.transition_count,
-                held_out_episodes=source.held_out_episode_count,
-            )
-        if config is not None:
-            self._config = config
-            self._limit_caches(config)
-        return self._source
+                source = self._create_source(self.load_index(), stem)
+            self._adopt_source(source, stem)
+            if config is not None:  # The index has grown.
+                self._limit_caches(config)
+        return cast(LogSource, self._source)
 
     def _record_inputs(self, source: LogSource, stem: Stem) -> None:
         """Make the inputs durable before they are used. A command does so only for a site's first, declared logs."""
-        directory, settings, stored = self._directory, self._settings, self._stored_manifest
-        resolved = record_inputs(self._manifest, source, settings.logs, stem if self._is_daemon else None)
-        self._layout = resolved.layout
+        directory, settings, index = self._directory, self._settings, self.load_index()
+        stored = index.stored_manifest
+        resolved = record_inputs(index.manifest, source, settings.logs, stem if self._is_daemon else None)
+        self._layout, self._index = resolved.layout, index._replace(manifest=resolved)
         if self._is_daemon:
             save_left_out(directory, source.logs.findings.summarize_left_out())
-        elif stored.layout is not None or not is_same_path(settings.data, load_settings(directory).data):
+        elif stored.layout is not None or not has_same_sources(settings, load_settings(directory)):
             return
 
         def replace_inputs(manifest: Manifest) -> Manifest:
@@ -186,7 +302,7 @@ class SiteLogs:
 
         if resolved != stored:
             commit_manifest(directory, replace_inputs)
-            self._stored_manifest = self._manifest = resolved
+            self._index = self._index._replace(stored_manifest=resolved)
 
     def _compute_required_count(self, config: PoolConfig | None) -> int:
         example_count = 0 if config is None else config.recipe.local_steps * BATCH_SIZE
@@ -213,6 +329,7 @@ class SiteLogs:
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
         """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""
+        self._finish_rescan()
         self._round_config, required_count = config, self._compute_required_count(config)
         if self._source is not None and max(required_count, self._source.transition_count) < self._split_min_count:
             self.close()  # Its held-out episodes can be provisional, and the logs may now suffice.
@@ -252,10 +369,20 @@ class SiteLogs:
         source.check_cameras(seed)
         return transitions
 
-    def suspend_refill(self) -> AbstractContextManager[None]:
-        return nullcontext() if self._source is None else self._source.suspend_refill()
+    @contextmanager
+    def suspend_refill(self) -> Iterator[None]:
+        rescan = self._rescan
+        with ExitStack() as stack:
+            for source in filter(None, (self._source, rescan.source if rescan else None)):
+                stack.enter_context(source.suspend_refill())
+            if rescan is not None:
+                stack.enter_context(rescan.gate.suspend_work())
+            yield
 
     def close(self) -> None:
+        if self._rescan is not None:
+            self._rescan.stop()
+            self._rescan, self._indexed_at = None, -math.inf
         if self._source is not None:
             self._source.close()
             self._source = None

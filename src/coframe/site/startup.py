@@ -42,7 +42,9 @@ async def _answer_pending_audit(directory: Path, cause: str) -> None:
         logger.warning("the pending audit was not resumed", cause=str(error))
 
 
-async def run_site(directory: Path, data: Path | None = None, round_count: int | None = None) -> None:
+async def run_site(
+    directory: Path, data: Path | tuple[Path, ...] | None = None, round_count: int | None = None
+) -> None:
     """Run the daemon. ``data`` overrides the key of ``site.toml``."""
     while round_count != 0:  # An agent returns early after a change of the inputs or the limits.
         try:

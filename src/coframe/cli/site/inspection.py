@@ -14,7 +14,7 @@ from coframe.storage.clock import format_time
 
 
 @interrupt_immediately()
-def show_disclosure(directory: Path, data: Path | None, output_directory: Path | None, as_json: bool) -> None:
+def show_disclosure(directory: Path, data: tuple[Path, ...], output_directory: Path | None, as_json: bool) -> None:
     settings = load_site_settings(directory, data)
     report = run_with_client(directory, lambda pool: build_disclosure_report(pool, directory, settings))
     if as_json:

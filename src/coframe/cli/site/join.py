@@ -69,7 +69,7 @@ def _commit_declaration(directory: Path, manifest: Manifest, source: LogSource |
 def redeem_invitation(
     invitation_path: Path,
     directory: Path,
-    data: Path | None,
+    data: tuple[Path, ...],
     proxy: str | None,
     min_transition_count: int | None,
     as_json: bool,
@@ -77,7 +77,7 @@ def redeem_invitation(
 ) -> None:
     invitation, settings_path = load_invitation(invitation_path), directory / SETTINGS_FILE_NAME
     options = build_log_options(log_arguments)
-    has_options = (data, proxy, min_transition_count, options) != (None, None, None, LogOptions())
+    has_options = (data, proxy, min_transition_count, options) != ((), None, None, LogOptions())
     if has_options and settings_path.exists():
         raise ConfigError(
             f"{settings_path} exists; set the logs, the proxy and min_transition_count there instead of on the "
@@ -90,11 +90,11 @@ def redeem_invitation(
         policy = replace(policy, min_transition_count=min_transition_count)
     # A repeated join keeps the manifest, unless its options replace a missing site.toml.
     manifest = read_manifest(directory)
-    if data is not None:
+    if data:
         # An error here leaves the invitation unused.
-        settings = replace(settings, data=make_data_path_absolute(data), logs=options)
+        settings = replace(settings, data=tuple(map(make_data_path_absolute, data)), logs=options)
         logs, manifest = open_other_logs(directory, settings, manifest)
-    elif settings.data is not None and settings.data.exists():
+    elif any(source.exists() for source in settings.sources):
         manifest = migrate_selection(directory, settings, manifest, may_choose=False)
         logs = open_site_logs(directory, settings, manifest)
 

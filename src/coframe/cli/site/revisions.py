@@ -14,14 +14,16 @@ from coframe.client.transport import PoolClient
 from coframe.datasets.held_out import MIN_EPISODE_COUNT
 from coframe.site.declaration import load_settings
 from coframe.site.revision_commands import RevisionScore, TuningResult, evaluate_revisions, write_tuned_revision
-from coframe.site.settings import SiteSettings, is_same_path
+from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 
-def _load_local_settings(directory: Path, data: Path | None, episodes: str | None = None) -> tuple[SiteSettings, bool]:
+def _load_local_settings(
+    directory: Path, data: tuple[Path, ...], episodes: str | None = None
+) -> tuple[SiteSettings, bool]:
     """Return the settings of a command that discloses nothing, and whether ``data`` is not the site's own logs."""
-    settings, configured = load_site_settings(directory, data, episodes), load_settings(directory).data
-    is_other_data = data is not None and configured is not None and not is_same_path(data, configured)
+    settings, configured = load_site_settings(directory, data, episodes), load_settings(directory)
+    is_other_data = bool(data and configured.sources) and not has_same_sources(settings, configured)
     if is_other_data or episodes:  # The site's own options name episodes of its own selection.
         selected = settings.logs.episodes if episodes else ()
         settings = replace(settings, logs=replace(settings.logs, episodes=selected, held_out=()))
@@ -37,7 +39,7 @@ def _format_ratio(score: RevisionScore, ratio: float, standard_error: float | No
 def compare_revisions(
     revisions: Sequence[int],
     directory: Path,
-    data: Path | None,
+    data: tuple[Path, ...],
     episodes: str | None,
     max_window_count: int,
     as_json: bool,
@@ -105,7 +107,7 @@ def compare_revisions(
 
 @interrupt_immediately()
 def fine_tune_revision(
-    output_path: Path, directory: Path, data: Path | None, revision: int | None, as_json: bool
+    output_path: Path, directory: Path, data: tuple[Path, ...], revision: int | None, as_json: bool
 ) -> None:
     settings, is_other_data = _load_local_settings(directory, data)
     check_output_path(output_path, MODEL_EXPORT_SIGNATURE)

@@ -11,7 +11,7 @@ from coframe.site.declaration import describe_unapplied_changes, load_settings, 
 from coframe.site.settings import SiteSettings
 
 
-def load_site_settings(directory: Path, data: Path | None, episodes: str | None = None) -> SiteSettings:
+def load_site_settings(directory: Path, data: tuple[Path, ...] | None, episodes: str | None = None) -> SiteSettings:
     configure_logging()  # A warning about a restored file must not go to standard output.
     settings = load_settings(directory)
     if difference := describe_unapplied_changes(directory, read_settings_versions(directory)):

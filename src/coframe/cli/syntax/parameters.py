@@ -1,6 +1,7 @@
 """The parameter types and options that several commands share."""
 
 import math
+import os
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,22 @@ class DurationRange(click.FloatRange):
         return duration
 
 
+class LogSourceType(click.ParamType[Path]):
+    name = "path"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Path:
+        from coframe.datasets.store import StorePath, parse_source  # The help needs no NumPy.
+
+        try:
+            source = parse_source(str(value))
+        except ValueError as error:
+            self.fail(f"{error}.", param, ctx)
+        if not isinstance(source, StorePath) and not os.path.exists(source):
+            self.fail(f"{source} does not exist.", param, ctx)
+        return source
+
+
+LOG_SOURCE = LogSourceType()
 PATH = click.Path(path_type=Path)
 FILE = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY = click.Path(file_okay=False, path_type=Path)

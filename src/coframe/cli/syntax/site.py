@@ -1,8 +1,5 @@
 """The syntax of ``coframe site``."""
 
-from pathlib import Path
-
-import click
 from click import Argument, Option
 
 from coframe.cli.syntax.commands import LazyCommand, SectionedGroup
@@ -13,9 +10,9 @@ from coframe.cli.syntax.parameters import (
     FILE,
     JSON_OPTION,
     LOG_OPTIONS,
+    LOG_SOURCE,
     POSITIVE_COUNT,
     create_list_option,
-    create_single_option,
 )
 
 _DIRECTORY_OPTION = Option(
@@ -26,10 +23,12 @@ _DIRECTORY_OPTION = Option(
     show_envvar=True,
     help="The site's key, settings and state.",
 )
-_DATA_OPTION = create_single_option(
-    "--data",
-    click.Path(exists=True, path_type=Path),
-    "The site's camera-and-action logs. Overrides `data` in site.toml.",
+_DATA_OPTION = Option(
+    ["--data"],
+    type=LOG_SOURCE,
+    multiple=True,
+    help="The site's camera-and-action logs: a path or s3://BUCKET/PREFIX. Repeat it for several. Overrides `data` in "
+    "site.toml.",
 )
 
 _COMMANDS = (

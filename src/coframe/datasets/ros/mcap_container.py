@@ -6,6 +6,7 @@ import struct
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import starmap
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,7 @@ from mcap.stream_reader import get_chunk_data_stream
 from mcap.summary import Summary
 
 from coframe.datasets.ros.container import BlockBuilder, Channel, ContainerIndex
+from coframe.datasets.store import StoreFile
 
 _MAGIC = b"\x89MCAP0\r\n"
 _RECORD_PREFIX = struct.Struct("<BQ")  # Opcode and length.
@@ -58,6 +60,8 @@ class McapContainer:
             raise ValueError(f"the file starts with {magic!r}, expected {_MAGIC!r}")
 
     def _read_bytes(self, start: int, stop: int) -> bytes:
+        if isinstance(self._file.raw, StoreFile):
+            return self._file.raw.read_range(start, stop)
         return os.pread(self._file.fileno(), max(0, min(stop, self._size) - start), start)
 
     def read_block(self, start: int, stop: int, channel_ids: Sequence[int]) -> Iterator[tuple[int, int, bytes]]:
@@ -84,11 +88,16 @@ class McapContainer:
 
     def _read_message_indexes(self, summary: Summary, index: ContainerIndex) -> bool:
         """Fill `index` without decompressing a chunk. Return whether the file's indexes cover all of its messages."""
-        for chunk in sorted(summary.chunk_indexes, key=lambda chunk: chunk.chunk_start_offset):
-            if not chunk.message_index_offsets:
-                return False
-            stop, times = chunk.chunk_start_offset + chunk.chunk_length, {}
-            for _, content in _split_records(self._read_bytes(stop, stop + chunk.message_index_length)):
+        chunks = sorted(summary.chunk_indexes, key=lambda chunk: chunk.chunk_start_offset)
+        if not all(chunk.message_index_offsets for chunk in chunks):
+            return False
+        stops = [chunk.chunk_start_offset + chunk.chunk_length for chunk in chunks]
+        ranges = [(stop, stop + chunk.message_index_length) for chunk, stop in zip(chunks, stops, strict=True)]
+        file = self._file.raw
+        parts = file.read_ranges(ranges) if isinstance(file, StoreFile) else starmap(self._read_bytes, ranges)
+        for chunk, stop, part in zip(chunks, stops, parts, strict=True):
+            times = {}
+            for _, content in _split_records(part):
                 channel_id, size = _MESSAGE_INDEX_PREFIX.unpack_from(content)
                 entries = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size).reshape(-1, 2)
                 times[channel_id] = entries[np.argsort(entries[:, 1]), 0].tolist()

@@ -63,10 +63,12 @@ class _Reader(BagReader):
             states = np.hstack([np.empty((len(times), 0)), *(signal.sample_values(times) for signal in self.states)])
         return Vectors((times - times[0]) / 1e9, actions, states)
 
-    def describe_version(self, location: Times) -> object:
+    def list_files(self, location: Times) -> list[Path]:
         topics = [camera.topic for camera in self.cameras] + [signal.topic for signal in self.actions + self.states]
-        paths = sorted({path for topic in topics for path in topic.list_paths(location.min(), location.max())})
-        return describe_files(paths), location[:-1, [0, -1]].tolist()
+        return sorted({path for topic in topics for path in topic.list_paths(location.min(), location.max())})
+
+    def describe_version(self, location: Times) -> object:
+        return describe_files(self.list_files(location)), location[:-1, [0, -1]].tolist()
 
     def get_log_times(self, location: Times) -> tuple[Times, Times]:
         blocks = self.cameras[0].topic.blocks

@@ -9,15 +9,18 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import apsw
 
 from coframe.datasets.disk_cache import mark_read_uncacheable
 from coframe.datasets.reader import LogError
 from coframe.datasets.ros.container import BlockBuilder, Channel, ContainerIndex
+from coframe.datasets.store import StorePath
 
 _FLOCK = struct.Struct("hhqqi0q")  # Linux's struct flock: type, whence, start, length, pid.
 _VFS_NAME = "coframe-read-only"
+_STORE_VFS_NAME = "coframe-store"
 _SHARED_LOCK_RANGE = 0x40000002, 510  # Start and length. A connection in WAL mode locks it until it closes.
 
 
@@ -53,11 +56,43 @@ class _ReadOnlyVfs(apsw.VFS):
         pass
 
 
-_VFS = _ReadOnlyVfs()  # Registered while it is referenced.
+class _StoreDatabaseFile:
+    """The methods that SQLite calls on an immutable database."""
+
+    def __init__(self, path: Path) -> None:
+        self._file, self._size = path.open("rb"), path.stat().st_size
+
+    def xRead(self, amount: int, offset: int) -> bytes:  # noqa: N802
+        self._file.seek(offset)
+        return self._file.read(amount)
+
+    def xFileSize(self) -> int:  # noqa: N802
+        return self._size
+
+    def xFileControl(self, operation: int, pointer: int) -> bool:  # noqa: N802
+        return False
+
+    def xClose(self) -> None:  # noqa: N802
+        self._file.close()
+
+
+class _StoreVfs(apsw.VFS):
+    def __init__(self) -> None:
+        super().__init__(_STORE_VFS_NAME, "unix-none")
+
+    def xOpen(self, name: Any, flags: list[int]) -> Any:  # noqa: N802
+        flags[1] = apsw.SQLITE_OPEN_READONLY
+        return _StoreDatabaseFile(StorePath(name.uri_parameter("url")))
+
+
+_VFS_INSTANCES = _ReadOnlyVfs(), _StoreVfs()  # Registered while they are referenced.
 
 
 def _open_database(path: Path, parameters: str) -> apsw.Connection:
-    uri = f"{path.absolute().as_uri()}?{parameters}"
+    if isinstance(path, StorePath):
+        uri = f"file:/object?{parameters}&vfs={_STORE_VFS_NAME}&url={quote(str(path))}"
+    else:
+        uri = f"{path.absolute().as_uri()}?{parameters}"
     database = apsw.Connection(uri, apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI)
     database.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
     # The first keeps the log's index in memory instead of a -shm file. Without the second, SQLite refuses every query
@@ -70,10 +105,15 @@ class SqliteContainer:
     """A block is a range of row ids."""
 
     def __init__(self, path: Path) -> None:
+        wal_path = path.with_name(f"{path.name}-wal")
+        if isinstance(path, StorePath) and wal_path.exists() and wal_path.stat().st_size:
+            raise LogError(
+                f"{path} has a write-ahead log, which is not read in an object store; run a checkpoint first"
+            )
         # An immutable database takes no lock and needs no writable directory, but ignores the write-ahead log.
         self._path, self._database = path, _open_database(path, "immutable=1")
         weakref.finalize(self, self._database.close)
-        self._lock, self._is_cut = threading.Lock(), _is_cut_short(path) and not Path(f"{path}-wal").exists()
+        self._lock, self._is_cut = threading.Lock(), _is_cut_short(path) and not wal_path.exists()
 
     @contextmanager
     def _connect(self) -> Iterator[tuple[apsw.Connection, bool]]:
@@ -82,10 +122,10 @@ class SqliteContainer:
         That log is read without a lock, and therefore only if no other process has the file open, as after a recorder
         was killed.
         """
-        wal_path = Path(f"{self._path}-wal")
         with self._lock:
-            is_recording = wal_path.exists() and _is_open_in_other_process(self._path)
-            if is_recording or not wal_path.exists():
+            has_wal = not isinstance(self._path, StorePath) and Path(f"{self._path}-wal").exists()
+            is_recording = has_wal and _is_open_in_other_process(self._path)
+            if is_recording or not has_wal:
                 yield self._database, is_recording
                 return
             with closing(_open_database(self._path, f"vfs={_VFS_NAME}")) as database:

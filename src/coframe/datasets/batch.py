@@ -1,0 +1,125 @@
+"""One batch of indexed episodes: matched with the pool, and divided into training and held-out ones."""
+
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
+
+import msgspec
+import numpy as np
+
+from coframe.aggregation.validation import HORIZON
+from coframe.datasets.clips import ClipReader, count_windows
+from coframe.datasets.disk_cache import READER_VERSION, DiskCache
+from coframe.datasets.episode_keys import NO_KEYS, compute_version_keys
+from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
+from coframe.datasets.features import FeatureReader
+from coframe.datasets.held_out import BatchScope, HeldOutSplit
+from coframe.datasets.logs import Logs
+from coframe.datasets.matching import match_logs
+from coframe.datasets.options import SamplingWeights
+from coframe.datasets.reader import LogError, Values, require_store
+from coframe.datasets.store import parse_source
+from coframe.model.stem import Stem
+
+
+@dataclass(frozen=True)
+class BatchSettings:
+    stem: Stem
+    feature_cache: DiskCache | None
+    split: HeldOutSplit | None
+    weights: SamplingWeights
+    thread_count: int
+
+
+def _describe_reading(logs: Logs) -> bytes:
+    """Return a value that changes with whatever decides an episode's first camera and its actions as stored."""
+    names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
+    values = [getattr(logs.options, name) for name in names]
+    return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename, logs.options.assume])
+
+
+def _get_modification_time(episode: IndexedEpisode) -> float:
+    with suppress(OSError, IndexError):
+        return episode.source.reader.list_files(episode.location)[-1].stat().st_mtime_ns / 1e9
+    return 0.0
+
+
+class EpisodeBatch:
+    def __init__(self, logs: Logs, settings: BatchSettings, scope: BatchScope) -> None:
+        """Raises MismatchError if the logs do not have the stem's inputs. Complete logs ignore `scope`."""
+        self._settings, self._split = settings, settings.split
+        self._scope, split = BatchScope.ALL if logs.listing.is_complete else scope, settings.split
+        with require_store():
+            used_ids = split.load_known_keys(self._scope) if split else NO_KEYS
+            logs, self.step, self.adjustments = match_logs(logs, settings.stem, used_ids)
+            episodes = logs.episodes if split is None else split.divide_joined_episodes(logs.episodes)
+        self.logs = replace(logs, episodes=episodes)
+        self.is_held_out, self.is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
+        self._version_keys = NO_KEYS
+        self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
+        if split is not None:
+            self._assign_sides(split)
+        self.training = self.create_reader(1, is_held_out=False)
+
+    def _assign_sides(self, split: HeldOutSplit) -> None:
+        logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
+        transition_counts, window_counts = (count_windows(episodes, self.step, steps) for steps in (1, HORIZON))
+        is_eligible = (window_counts > 0) & (not logs.options.held_out)
+        self.is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
+            episodes, transition_counts, is_eligible, reading_key, self._scope
+        )
+        if logs.options.held_out:
+            self.is_held_out |= split.add_copies(
+                logs.find_named_episodes(logs.options.held_out)[0], self._version_keys, reading_key
+            )
+        self.is_assigned, exclusions = ~is_ambiguous, []
+        self.is_assigned[list(problems)] = False
+        if is_ambiguous.any():
+            first = episodes[int(is_ambiguous.argmax())]
+            exclusions.append(
+                f"{is_ambiguous.sum():,} episodes are neither trained on nor held out, because they have the name "
+                f"of an episode of one side and the actions of the other; one is {first.name} of {first.path}"
+            )
+        if problems:
+            message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
+            if len(problems) == len(episodes):
+                raise LogError(f"{logs.path} has no readable episode; {message}")
+            exclusions.append(f"{message}; they are left out until the next rescan")
+        logs.findings.exclusions += exclusions
+        self.adjustments += exclusions
+
+    def estimate_transition_count(self) -> int:
+        """Return the training transitions of all logs. It is exact if the batch is complete."""
+        episodes = self.training.reader.logs.episodes
+        return round(float((count_windows(episodes, self.step, 1) / episodes.probabilities).sum()))
+
+    def list_training_keys(self) -> list[str]:
+        keys = self._version_keys[self.is_assigned & ~self.is_held_out] if self._split else NO_KEYS
+        return [f"{key:016x}" for key in np.sort(keys).tolist()]
+
+    @cached_property
+    def training_weights(self) -> Values | None:
+        """Each training episode's weight, over its probability of being in the batch. None if all are equal."""
+        logs, weights = self.training.reader.logs, self._settings.weights
+        values = 1 / logs.episodes.probabilities
+        if weights != SamplingWeights():
+            with require_store():
+                times_s = np.array([_get_modification_time(episode) for episode in logs.episodes])
+            sources = (logs.listing.find_source(parse_source(episode.path)) for episode in logs.episodes)
+            values *= [*map(weights.compute_weights, sources, times_s.max() - times_s)]
+        return values if values.min() < values.max() else None
+
+    def create_reader(self, transition_count: int, is_held_out: bool) -> FeatureReader:
+        logs = replace(self.logs, episodes=self.logs.episodes[self.is_assigned & (self.is_held_out == is_held_out)])
+        stem, cache = self._settings.stem, self._settings.feature_cache
+        reader = ClipReader(logs, stem.frame_size, self.step, transition_count, self._settings.thread_count)
+        return FeatureReader(reader, stem, cache, is_held_out, partial(self._check_episode, is_held_out))
+
+    def _check_episode(self, is_held_out: bool, episode: EpisodeTable) -> None:
+        """A recorder can append to a file, but after a renumbering or an edit the index describes other episodes."""
+        if self._split is None or compute_version_keys(episode)[0] in self._version_keys:
+            return
+        # The stored sides do not tell a named episode from a training one, so only a rescan can assign a changed file.
+        if self.logs.options.held_out or not self._split.has_known_content(episode, is_held_out):
+            self.has_changed_episodes = True
+            raise LogError(f"{episode[0].path}: episode {episode[0].name} has changed since the logs were indexed")

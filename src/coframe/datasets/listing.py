@@ -1,0 +1,198 @@
+"""Draws the recordings of one batch from the catalog. Small logs are one batch. See journal/lazy-indexing.md."""
+
+import fnmatch
+import math
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.datasets.catalog import Catalog, Page
+from coframe.datasets.discovery import (
+    BAG_MODULE,
+    Findings,
+    FoundRecording,
+    find_module_name,
+    import_reader,
+    inspect_file,
+)
+from coframe.datasets.disk_cache import DiskCache, load_or_read
+from coframe.datasets.naming import build_sort_key
+from coframe.datasets.options import LogOptions, SamplingWeights
+from coframe.datasets.progress import ProgressLog
+from coframe.datasets.reader import EpisodeSubset, LogError, require_store
+from coframe.datasets.split_bags import extend_first_file, join_split_bags
+from coframe.datasets.workers import Workers
+
+BATCH_EPISODE_COUNT = 1024
+_BATCH_SIZE = 64e9  # In bytes of files. The cost of indexing a bag grows with its size.
+_MIN_BATCH_SHARE = 1 / 16  # Of BATCH_EPISODE_COUNT, however large the files are.
+_NAMED_SHARE = 1 / 4  # Of a batch: what is added for the recordings that `held_out` names.
+_RUN_LENGTH = 16  # Consecutive episodes of a data set share their files.
+
+
+@dataclass(frozen=True)
+class Listing:
+    sources: tuple[Path, ...]
+    recordings: Sequence[FoundRecording]  # In the order of their names.
+    findings: Findings
+    has_all_listed: bool  # It has every episode of the catalog. Otherwise it is a random sample.
+    is_complete: bool  # Also, the catalog has every recording of the sources.
+
+    def __str__(self) -> str:
+        return ", ".join(map(str, self.sources))
+
+    def find_source(self, path: Path) -> Path:
+        return next(source for source in self.sources if path.is_relative_to(source))
+
+    def get_recording_name(self, path: Path) -> str:
+        """A name in the first source stays the same if that moves, or changes from a recording to its directory."""
+        if (source := self.find_source(path)) != self.sources[0]:
+            return str(path.absolute())
+        return source.absolute().name if path == source else str(path.relative_to(source))
+
+
+def _draw_subset(episode_count: int, drawn_count: int, generator: np.random.Generator) -> EpisodeSubset | None:
+    """Return runs of episodes, in which each episode has the same probability. None stands for all episodes."""
+    if drawn_count >= episode_count:
+        return None
+    run_length = min(drawn_count, _RUN_LENGTH)
+    runs = generator.choice(episode_count // run_length, drawn_count // run_length, replace=False)
+    indices = (runs[:, None] * run_length + np.arange(run_length)).ravel() + generator.integers(episode_count)
+    return EpisodeSubset(episode_count, frozenset((indices % episode_count).tolist()))
+
+
+def _sort_entries(names: Sequence[str], indices: Sequence[int]) -> list[int]:
+    return sorted(indices, key=lambda index: [*map(build_sort_key, names[index].split("/"))])
+
+
+def _find_named_entries(source: Path, page: Page, patterns: Sequence[str | int]) -> NDArray[np.bool_]:
+    """Return the entries whose paths show that they can have an episode of `patterns`."""
+    if not patterns or not len(page.entries):
+        return np.zeros(len(page.entries), bool)
+    expressions = (fnmatch.translate(str(item).strip("/")).removesuffix(r"\Z") for item in patterns)
+    expression, prefix = re.compile(rf"(^|/)({'|'.join(expressions)})($|[./])"), f"{source.absolute()}/"
+    return np.array([bool(expression.search(prefix + name)) for name in page.decode_names()])
+
+
+class _Sampler:
+    def __init__(self, options: LogOptions, cache: DiskCache | None, generator: np.random.Generator) -> None:
+        self._gap_ns, self._cache, self._generator = options.maximum_gap_ms * 10**6, cache, generator
+        self.findings = Findings()
+
+    def inspect_entry(self, source: Path, page: Page, name: str, index: int) -> Iterator[FoundRecording]:
+        if page.entries["is_data_set"][index]:
+            return iter([FoundRecording("lerobot", (source / name,))])
+        return inspect_file(source / name, self.findings, self._cache)
+
+    def draw_page(self, source: Path, page: Page, probabilities: NDArray[np.float64]) -> Iterator[FoundRecording]:
+        """A split bag is drawn with its first file, so that its probability does not depend on its length."""
+
+        def iterate_files(indices: Sequence[int]) -> Iterator[FoundRecording]:
+            return (found for index in indices for found in inspect_file(source / names[index], Findings(), None))
+
+        counts = self._generator.binomial(page.entries["episode_count"], probabilities)
+        names, bags_by_directory = page.decode_names() if counts.any() else [], dict[str, list[int]]()
+        for index in np.flatnonzero(counts).tolist():
+            for found in self.inspect_entry(source, page, names[index], index):
+                subset = _draw_subset(int(page.entries["episode_count"][index]), int(counts[index]), self._generator)
+                drawn: FoundRecording | None = found._replace(subset=subset, probability=float(probabilities[index]))
+                if drawn and found.module_name == BAG_MODULE:
+                    if (directory := names[index].rpartition("/")[0]) not in bags_by_directory:
+                        bags = [
+                            position
+                            for position, name in enumerate(names)
+                            if name.rpartition("/")[0] == directory and find_module_name(name) == BAG_MODULE
+                        ]
+                        bags_by_directory[directory] = _sort_entries(names, bags)
+                    position = (bags := bags_by_directory[directory]).index(index)
+                    previous = next(iterate_files(bags[:position][::-1]), None)
+                    following = iterate_files(bags[position + 1 :])
+                    drawn = extend_first_file(previous, drawn, following, self._gap_ns, self._cache)
+                yield from filter(None, [drawn])
+
+    def _count_episodes(self, found: FoundRecording) -> int:
+        """The listing does not show how many episodes an HDF5 file has."""
+        if found.module_name == "hdf5":
+            with suppress(LogError):  # Indexing the file reports it.
+                count_episodes = partial(import_reader("hdf5", found.paths[0]).count_episodes, found.paths[0])
+                return int(load_or_read(self._cache, found.paths[0], found.paths, count_episodes, "episode count"))
+        return 1
+
+    def thin_files(self, recordings: Sequence[FoundRecording], max_count: float) -> list[FoundRecording] | None:
+        """Return about `max_count` of the episodes of HDF5 files, or None if they have fewer than twice as many."""
+        progress, counts = ProgressLog("counting episodes", total=len(recordings)), []
+        for found in recordings:
+            counts.append(self._count_episodes(found))
+            progress.report_count(len(counts))
+        if sum(counts) <= 2 * max(max_count, len(recordings)):
+            return None
+        thinned, share = [], max_count / sum(counts)
+        for found, episode_count in zip(recordings, counts, strict=True):
+            if episode_count == 1:
+                thinned.append(found)
+            elif drawn_count := int(self._generator.binomial(episode_count, share)):
+                subset = _draw_subset(episode_count, drawn_count, self._generator)
+                thinned.append(found._replace(subset=subset, probability=found.probability * share))
+        return thinned
+
+
+def draw_listing(
+    catalog: Catalog,
+    options: LogOptions,
+    generator: np.random.Generator,
+    scale: float = math.inf,
+    *,
+    weights: SamplingWeights | None = None,
+    cache: DiskCache | None = None,
+    workers: Workers | None = None,
+    finds_held_out: bool = False,
+) -> Listing:
+    """Return about `scale` * BATCH_EPISODE_COUNT random episodes, or all if the logs have no more.
+
+    With `finds_held_out`, the recordings that the option `held_out` names are more probable.
+    Half of the draw is uniform, so that no weight leaves a batch too few episodes. `EpisodeBatch` corrects for that.
+    """
+
+    def compute_weights(source: Path, page: Page) -> NDArray[np.float64]:
+        return (weights or SamplingWeights()).compute_weights(source, newest_time_s - page.entries["time_s"])
+
+    is_listed, pages, sampler = catalog.is_complete, catalog.list_pages(), _Sampler(options, cache, generator)
+    episode_count = sum(int(page.entries["episode_count"].sum()) for _, page in pages)
+    total_size = sum(float(page.entries["size"].sum()) for _, page in pages)
+    affordable_count = max(_MIN_BATCH_SHARE * BATCH_EPISODE_COUNT, _BATCH_SIZE * episode_count / max(total_size, 1))
+    drawn_count, recordings = scale * min(BATCH_EPISODE_COUNT, affordable_count), list[FoundRecording]()
+    for _, page in pages:
+        sampler.findings.add_findings(page.findings)
+    with require_store():
+        if has_all := episode_count <= drawn_count:
+            for source, page in pages:
+                names = page.decode_names()
+                for index in range(len(names)):
+                    recordings += sampler.inspect_entry(source, page, names[index], index)
+        else:
+            newest_time_s = float(max(page.entries["time_s"].max(initial=0) for _, page in pages))
+            total_weight = sum(compute_weights(*item) @ item[1].entries["episode_count"] for item in pages)
+            is_named = [_find_named_entries(*item, options.held_out if finds_held_out else ()) for item in pages]
+            named_count = sum(
+                page.entries["episode_count"][mask].sum() for (_, page), mask in zip(pages, is_named, strict=True)
+            )
+            progress = ProgressLog("drawing recordings", total=len(pages))
+            for page_index, (source, page) in enumerate(pages):
+                shares = (compute_weights(source, page) / total_weight + 1 / episode_count) / 2
+                if named_count:
+                    shares[is_named[page_index]] += _NAMED_SHARE / named_count
+                recordings += sampler.draw_page(source, page, (drawn_count * shares).clip(max=1))
+                progress.report_count(page_index + 1)
+        recordings.sort(key=lambda found: [*map(build_sort_key, found.paths[0].parts)])
+        if has_all:
+            recordings = join_split_bags(recordings, options.maximum_gap_ms * 10**6, workers or Workers(), cache)
+        thinned = None if math.isinf(scale) else sampler.thin_files(recordings, scale * BATCH_EPISODE_COUNT)
+    if thinned is not None:
+        recordings, has_all = thinned, False
+    return Listing(catalog.sources, recordings, sampler.findings, has_all, has_all and is_listed)
