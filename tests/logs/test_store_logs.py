@@ -2,7 +2,6 @@
 
 import http.client
 import os
-import random
 import shutil
 import threading
 import time
@@ -11,6 +10,7 @@ from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import h5py
+import numpy as np
 import pytest
 from obstore.store import S3Store
 
@@ -45,11 +45,11 @@ WRITERS = {
 
 
 class FaultyProxy(ThreadingHTTPServer):
-    """Of the requests, `error_share` get an error status, a closed connection or a cut body."""
+    """The failing requests get an error status, a closed connection or a cut body, in turn."""
 
     def __init__(self, target):
         super().__init__(("127.0.0.1", 0), _ProxyHandler)
-        self.target, self.error_share, self.random = target, 0.0, random.Random(0)
+        self.target, self.is_failing, self.failing_indices = target, False, set()
         self.targets, self.fault_count, self.body_size = [], 0, 0
         self.is_open = threading.Event()
         self.is_open.set()
@@ -59,8 +59,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         proxy = self.server
         proxy.is_open.wait()
+        is_failing = proxy.is_failing or len(proxy.targets) in proxy.failing_indices
         proxy.targets.append(self.path)
-        fault = proxy.random.choice(["status", "close", "cut"]) if proxy.random.random() < proxy.error_share else None
+        fault = ("status", "close", "cut")[proxy.fault_count % 3] if is_failing else None
         proxy.fault_count += fault is not None
         if fault == "status":
             self.send_error(503)
@@ -154,10 +155,12 @@ def test_injected_errors_change_no_transition(tmp_path, server, proxy, monkeypat
     (writers.write_ros2_mcap if name == "mcap" else WRITERS[name])(directory)
     url, expected = upload_directory(server, directory), read_transitions(tmp_path / "local", directory)
     monkeypatch.setattr(store, "BLOCK_SIZE", 16 << 10)
-    proxy.error_share = 0.04
-    while proxy.fault_count < 6:
+    assert read_transitions(tmp_path / "healthy", url) == expected
+    for index in np.unique(np.linspace(0, len(proxy.targets) - 1, 14).astype(int)).tolist():
         clear_caches(monkeypatch)
-        assert read_transitions(tmp_path / f"site-{len(proxy.targets)}", url) == expected
+        proxy.failing_indices = {len(proxy.targets) + index + offset for offset in (0, 3)}
+        assert read_transitions(tmp_path / f"site-{index}", url) == expected
+    assert proxy.fault_count >= 6
 
 
 def test_paged_listing_skips_the_files_of_data_sets_and_resumes(tmp_path, server, proxy, monkeypatch):
@@ -189,7 +192,7 @@ def test_rounds_sample_while_the_store_fails_and_the_refill_then_continues(tmp_p
         (source := logs.select_stem(STEM)).wait_for_refill()
         held_out, cached_count = source.sample_held_out(100, 5, b""), source.cached_count
         clear_caches(monkeypatch)
-        proxy.error_share = float(fault == "errors")
+        proxy.is_failing = fault == "errors"
         if fault == "no reply":
             proxy.is_open.clear()
         for index in range(3):
@@ -199,7 +202,7 @@ def test_rounds_sample_while_the_store_fails_and_the_refill_then_continues(tmp_p
             assert source.sample_held_out(100, 5, b"") is held_out and source.cached_count == cached_count
         while fault == "errors" and source.refill_problem is None:
             time.sleep(0.01)
-        proxy.error_share = 0.0
+        proxy.is_failing = False
         proxy.is_open.set()
         source.wait_for_refill()
         assert source.cached_count > cached_count and source.refill_problem is None

@@ -11,7 +11,7 @@ from coframe.cli.syntax.parameters import (
     FRAME_SIZE_OPTION,
     JSON_OPTION,
     LOG_SELECTION_OPTIONS,
-    PATH,
+    LOG_SOURCE,
     POSITIVE_COUNT,
 )
 from coframe.cli.syntax.pool import POOL_GROUP
@@ -132,7 +132,11 @@ _NODE_RUN_COMMAND = LazyCommand(
     ),
 )
 
-_LOGS_ARGUMENT = Argument(["path"], type=PATH, help="A LeRobot data set, an HDF5 file, a bag, or a directory of those.")
+_LOGS_ARGUMENT = Argument(
+    ["path"],
+    type=LOG_SOURCE,
+    help="A LeRobot data set, an HDF5 file, a bag, or a directory of those; a path or s3://BUCKET/PREFIX.",
+)
 
 _DATA_INSPECT_COMMAND = LazyCommand(
     "inspect",
