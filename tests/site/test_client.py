@@ -1,6 +1,8 @@
 """``SiteClient`` against a mock coordinator, including one that breaks its promises."""
 
 import asyncio
+import gc
+import weakref
 
 import numpy as np
 import pytest
@@ -49,6 +51,24 @@ async def test_site_returns_to_its_first_node_for_the_outcome(pool, create_site)
         site.pool.connection.leave_node(0)
         await site.wait_for_outcome(1)
         assert site.pool.connection.node_index == 0
+
+
+async def test_trace_is_freed_before_the_next_training_while_a_traceback_holds_its_submission(pool, create_site):
+    async with create_site() as site:
+        pool.open_round()
+        submission = await site.prepare_submission(await site.wait_for_round())
+        await site.answer_audit(submission, await site.submit(submission))
+        prover = weakref.ref(submission._prover)
+        pool.end_round()
+        await site.apply_outcome(outcome := await site.wait_for_outcome(1))
+        await site.finish_round(outcome)
+        pool.open_round()
+        gc.disable()
+        try:
+            await site.prepare_submission(await site.wait_for_round())
+            assert prover() is None
+        finally:
+            gc.enable()
 
 
 async def test_site_returns_to_its_first_node_after_training(pool, create_site):

@@ -86,6 +86,11 @@ class PreparedSubmission:
                 self._answers.append(describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer))
         return answer
 
+    def release_prover(self) -> None:
+        """Free the trace's memory. The traceback of a retried request can hold this object until a full collection."""
+        self._prover = None
+        self._answers.clear()
+
 
 def _require_challenge_key(record: RoundRecord) -> str:
     if record.challenge_key is UNSET:
@@ -106,6 +111,7 @@ class SiteClient(PoolFollower):
         self.before_training: Callable[[Round], Awaitable[None]] | None = None
         self._outcome_check: asyncio.Task[None] | None = None
         self._submission_epoch: Epoch | None = None  # When the newest upload began.
+        self._newest_submission: PreparedSubmission | None = None
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -266,6 +272,8 @@ class SiteClient(PoolFollower):
         )
         if self.before_training is not None:
             await self.before_training(current)
+        if self._newest_submission is not None:
+            self._newest_submission.release_prover()
         await self.restore_weights(record.base_weights)
         await self._keep_best_weights(record, round_size)
         clock_offset_ms = await self._measure_clock_offset()
@@ -385,7 +393,7 @@ class SiteClient(PoolFollower):
 
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
-        self._submission_epoch = self.witness.get_epoch()
+        self._submission_epoch, self._newest_submission = self.witness.get_epoch(), submission
         self.pool.connection.set_uploading(True)
         status = await self.pool.submit_payload(submission.commitment, submission.payload, before_chunk)
         commitment = submission.commitment.message
