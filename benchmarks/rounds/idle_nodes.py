@@ -5,6 +5,7 @@ import asyncio
 import json
 import tempfile
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -19,15 +20,17 @@ ROLES = {
     "maintenance_worker": "maintenance",
     "etcd": "etcd",
     "run": "supervisor",
+    "site_worker": "sites",
 }
 
 
 def measure_cpu_times() -> Counter[str]:
     times_s: Counter[str] = Counter()
     for process in psutil.Process().children(recursive=True):
-        words = {Path(word).name.rpartition(".")[2] for word in process.cmdline()[:6]}
-        if role := next((ROLES[word] for word in ROLES if word in words), None):
-            times_s[role] += sum(process.cpu_times()[:2])
+        with suppress(psutil.NoSuchProcess):
+            words = {Path(word).name.rpartition(".")[2] for word in process.cmdline()[:6]}
+            if role := next((ROLES[word] for word in ROLES if word in words), None):
+                times_s[role] += sum(process.cpu_times()[:2])
     return times_s
 
 
@@ -42,6 +45,7 @@ async def measure_idle_cores(arguments: argparse.Namespace, directory: Path) -> 
         initial_s = measure_cpu_times()
         await asyncio.sleep(arguments.duration_s)
         used_s = measure_cpu_times() - initial_s
+    del used_s["sites"]
     used_s["total"] = used_s.total()
     return {role: round(time_s / arguments.duration_s, 3) for role, time_s in sorted(used_s.items())}
 

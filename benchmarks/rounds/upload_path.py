@@ -10,6 +10,7 @@ once. Every wave has new sites, and the first one warms up.
 
 import argparse
 import asyncio
+import mmap
 import os
 import socket
 import statistics
@@ -49,6 +50,13 @@ def read_peak_rss(process: psutil.Process) -> int:
     return int(Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
 
 
+def create_body(size: int) -> memoryview:
+    """Only the first page is random, so the others occupy no memory."""
+    body = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    body[:64] = os.urandom(64)
+    return memoryview(body)
+
+
 def limit_links(directory: Path, rates_mb_s: list[float]) -> None:
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
         raise SystemExit("--link-mb-s changes the loopback interface, so run this under `unshare -rn`")
@@ -69,7 +77,7 @@ async def submit_bodies(
     start: asyncio.Barrier,
     rank: int,
     record: RoundRecord,
-    bodies: list[bytes],
+    bodies: list[memoryview],
     arguments: argparse.Namespace,
 ) -> list[Exchange]:
     payload, *answers = bodies
@@ -122,7 +130,7 @@ async def run_waves(directory: Path, arguments: argparse.Namespace) -> None:
         members = [process for process in children if process.name() == "etcd"]
         for wave in range(1 + arguments.waves):
             wave_sites = sites[wave * arguments.sites : (wave + 1) * arguments.sites]
-            bodies = [[os.urandom(64) + bytes(size - 64) for size in arguments.sizes] for _ in wave_sites]
+            bodies = [list(map(create_body, arguments.sizes)) for _ in wave_sites]
             start = asyncio.Barrier(arguments.sites)
             initial_cpu_s = [measure_cpu_time(group) for group in (workers, members)]
             exchanges = await asyncio.gather(

@@ -1,19 +1,28 @@
 """Checks every commit of the metadata store, and every reply to a site, against the promises."""
 
 import asyncio
-from collections import defaultdict
+from collections import ChainMap, defaultdict
+from collections.abc import Mapping
 
 import numpy as np
 
 from coframe.formats import get_round_format
 from coframe.node.rounds.cross_check import is_observed_refusal
-from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, SLOT_PREFIX, STATE_KEY, RoundState, Slot
+from coframe.node.state.ledger import (
+    INLINE_ANSWER_PREFIX,
+    RESULT_PREFIX,
+    REVISION_PREFIX,
+    SLOT_PREFIX,
+    STATE_KEY,
+    RoundState,
+    Slot,
+)
 from coframe.node.state.wrong_results import WRONG_RESULT_PREFIX
 from coframe.protocol.api import RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.challenges import derive_challenge_seed
-from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_message
+from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import (
     Commitment,
@@ -30,6 +39,10 @@ from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import HONEST_BEHAVIORS, Behavior
 
 PENALIZED_REASONS = (Reason.AUDIT_FAILED, Reason.AUDIT_TIMEOUT)
+
+
+def _has_inline_content(records: Mapping[str, bytes | None], answer: BlobRef) -> bool:
+    return hash_bytes(records.get(INLINE_ANSWER_PREFIX + answer.digest) or b"") == answer.digest
 
 
 class Checker:
@@ -62,8 +75,8 @@ class Checker:
         for key, value in changes.items():
             if key.startswith((REVISION_PREFIX, RESULT_PREFIX)):
                 self._require(key not in self._pool.etcd.records, "promise 2", f"{key} was written twice")
-            elif key.startswith(SLOT_PREFIX) and value is not None:
-                self._check_slot(decode_message(value, Slot), node_index)
+            elif key.startswith(SLOT_PREFIX) and not key.startswith(INLINE_ANSWER_PREFIX) and value is not None:
+                self._check_slot(decode_message(value, Slot), node_index, changes)
             elif key.startswith(WRONG_RESULT_PREFIX):
                 result = decode_message(value, WrongResult)
                 self._pool.world.record_event("node_named", node=result.node_index, kind=result.kind)
@@ -74,7 +87,7 @@ class Checker:
         if STATE_KEY in changes and STATE_KEY in self._pool.etcd.records:
             self._check_state(decode_message(changes[STATE_KEY], RoundState), node_index)
 
-    def _check_slot(self, slot: Slot, node_index: int) -> None:
+    def _check_slot(self, slot: Slot, node_index: int, changes: Changes) -> None:
         name, number, verdict = slot.participant, slot.commitment.message.round_number, slot.verdict
         previous, self._slots[number][name] = self._slots[number].get(name), slot
         step = "decided" if verdict else "answered" if slot.answers else "saved" if slot.is_saved else "pinned"
@@ -83,7 +96,7 @@ class Checker:
         subject = f"the slot of {name} in round {number}"
         if previous is not None and previous.verdict is not None:
             self.report_violation("write-once verdict", f"{subject} changed from {previous.verdict} to {verdict}")
-        is_next = slot.progress == (0 if previous is None else previous.progress + 1)
+        is_next = slot.progress <= 1 if previous is None else slot.progress == previous.progress + 1
         is_extension = previous is None or (
             slot.commitment == previous.commitment and slot.answers[: len(previous.answers)] == previous.answers
         )
@@ -92,7 +105,10 @@ class Checker:
         is_current = self.state.round_number == number and self.state.phase in phases
         self._require(is_current, "promise 1", f"{subject} was {step} in state {self.state.position}")
         if slot.is_saved:
-            self._require_durable(slot.commitment.message.payload, *slot.answers)
+            # An inline record stands in for a blob only until the delta can be evaluated or reported.
+            records = ChainMap(changes, self._pool.etcd.records) if slot.is_pending and not slot.is_answered else {}
+            blobs = [blob for blob in slot.answers if not _has_inline_content(records, blob)]
+            self._require_durable(slot.commitment.message.payload, *blobs)
         if verdict and not is_observed_refusal(verdict):
             self._check_computed_verdict(slot, subject)
         if verdict and verdict.refusal and verdict.refusal.reason in PENALIZED_REASONS:

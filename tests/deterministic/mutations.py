@@ -91,7 +91,7 @@ REVERTED_FIXES = {
     ),
     "jump_after_restart": Mutation(
         "honest penalty",
-        91_000_059_880,
+        932_000_059_880,
         [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }

@@ -1,4 +1,4 @@
-"""A site may send its payload while the node pins the commitment. The receipt still needs the pin."""
+"""A site may send its payload before the node pins the commitment. The receipt still needs the pin."""
 
 import asyncio
 from types import SimpleNamespace
@@ -30,11 +30,13 @@ class DelayedLedger:
     def __init__(self) -> None:
         self.slot: Slot | None = None
         self.is_released = asyncio.Event()
+        self.write_count = 0
 
     async def swap_slot(self, previous, slot, _open_state=None) -> bool:
         await self.is_released.wait()
         if is_expected := self.slot == previous:
             self.slot = slot
+        self.write_count += 1
         return is_expected
 
     async def get_local_slot(self, _round_number, _participant) -> Slot | None:
@@ -52,26 +54,52 @@ def ledger():
 
 @pytest.fixture
 def workers(ledger, monkeypatch):
+    monkeypatch.setattr(slots, "PIN_DELAY_S", 3600)
     monkeypatch.setattr(slots, "check_commitment", AsyncMock())
     view = SimpleNamespace(state=SimpleNamespace(phase="open", round_number=1, ended_round_number=0))
     return [SlotTransitions(ledger, view, None, node_index) for node_index in range(2)]
 
 
-async def test_payload_is_admitted_before_the_pin_and_saved_after_it(ledger, workers):
-    assert await workers[0].start_pin(FIRST)
+async def test_prompt_payload_is_pinned_and_saved_in_one_transaction(ledger, workers):
+    assert await workers[0].defer_pin(FIRST)
     state, slot = await workers[0].get_slot_for_payload(1, "site")
     assert (slot, ledger.slot) == (Slot(FIRST), None)
     ledger.is_released.set()
     await workers[0].mark_saved(state, slot, PROGRESS)
+    assert (ledger.slot, ledger.write_count) == (Slot(FIRST, 0), 1)
+
+
+async def test_slow_payload_is_pinned_before_it_is_saved(ledger, workers, monkeypatch):
+    monkeypatch.setattr(slots, "PIN_DELAY_S", 0)
+    ledger.is_released.set()
+    assert await workers[0].defer_pin(FIRST)
+    state, slot = await workers[0].get_slot_for_payload(1, "site")
+    while ledger.slot is None:
+        await asyncio.sleep(0)
+    assert ledger.slot == Slot(FIRST)
+    await workers[0].mark_saved(state, slot, PROGRESS)
+    assert (ledger.slot, ledger.write_count) == (Slot(FIRST, 0), 2)
+
+
+async def test_payload_is_saved_after_another_node_has_pinned_its_commitment(ledger, workers):
+    assert await workers[0].defer_pin(FIRST)
+    state, slot = await workers[0].get_slot_for_payload(1, "site")
+    ledger.is_released.set()
+    await workers[1].pin_commitment(FIRST)
+    await workers[0].mark_saved(state, slot, PROGRESS)
     assert ledger.slot == Slot(FIRST, 0)
 
 
-async def test_second_of_two_concurrent_commitments_gets_no_receipt(ledger, workers):
-    assert await workers[0].start_pin(FIRST)
-    assert not await workers[0].start_pin(SECOND)
-    assert await workers[1].start_pin(SECOND)
+@pytest.mark.parametrize("is_pin_started", [False, True])
+async def test_second_of_two_concurrent_commitments_gets_no_receipt(ledger, workers, is_pin_started):
+    assert await workers[0].defer_pin(FIRST)
+    assert not await workers[0].defer_pin(SECOND)
+    assert await workers[1].defer_pin(SECOND)
     state, slot = await workers[1].get_slot_for_payload(1, "site")
     ledger.is_released.set()
+    await workers[0].pin_commitment(FIRST)
+    if is_pin_started:
+        workers[1].start_deferred_pin(slot)
     with expect_refusal(Reason.CONFLICTING_COMMITMENT, "the limit is one a round"):
         await workers[1].mark_saved(state, slot, PROGRESS)
     assert ledger.slot == Slot(FIRST)
@@ -86,12 +114,13 @@ async def test_failed_pin_is_repeated_before_the_save(ledger, workers, monkeypat
 
     monkeypatch.setattr(ledger, "swap_slot", fail_once)
     ledger.is_released.set()
-    assert await workers[0].start_pin(FIRST)
+    assert await workers[0].defer_pin(FIRST)
+    workers[0].start_deferred_pin(Slot(FIRST))
     await workers[0].mark_saved(*await workers[0].get_slot_for_payload(1, "site"), PROGRESS)
     assert ledger.slot == Slot(FIRST, 0)
 
 
 async def test_another_worker_takes_an_answer_without_a_linearizable_read(ledger, workers):
     ledger.slot = Slot(FIRST, 0)
-    assert not await workers[1].start_pin(FIRST)
+    assert not await workers[1].defer_pin(FIRST)
     assert (await workers[1].get_slot_for_answer(1, "site", 0))[1] == ledger.slot

@@ -4,6 +4,7 @@ import asyncio
 
 from coframe.node.recovery.log_state import ENTRY_PREFIX, LOG_STATE_KEY, LogState
 from coframe.node.state.ledger import (
+    INLINE_ANSWER_PREFIX,
     MEMBER_PREFIX,
     REVISION_PREFIX,
     SLOT_PREFIX,
@@ -48,7 +49,7 @@ class RecoveryChecker:
                 entry = decode_message(value, LogEntry)
                 self._entries[hash_message(entry)] = entry
                 record_event("entry_appended", index=entry.index, epoch=entry.epoch.number, node=node_index)
-            elif value is not None and key.startswith(SLOT_PREFIX):
+            elif value is not None and key.startswith(SLOT_PREFIX) and not key.startswith(INLINE_ANSWER_PREFIX):
                 slot = decode_message(value, Slot)
                 step = (
                     "decided"

@@ -26,11 +26,12 @@ from coframe.node.state.round_view import RoundView
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Verdict
 from coframe.protocol.signatures import Signed
-from coframe.storage.blobs.ingest import SENDER_GRACE_S
+from coframe.storage.blobs.ingest import SENDER_GRACE_S, BodyReader
+from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -39,6 +40,7 @@ UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times a payload's or a
 MAX_DISTINCT_ANSWER_COUNT = 4
 # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_CONTACT_AGE_S = 2 * FAILURE_TIMEOUT_S
+MAX_INLINE_ANSWER_SIZE = 32 << 10
 MAX_PERMIT_COUNT = 2 * (2 + EXCHANGE_COUNT)  # Twice what a round needs. A site's further permits come last.
 
 
@@ -52,6 +54,7 @@ class _SiteState:
 
     received_bytes: Counter[int | None] = field(default_factory=Counter)  # By exchange index. None is the payload.
     answers: defaultdict[int, set[BlobRef]] = field(default_factory=lambda: defaultdict(set))  # By exchange index.
+    stored_answers: set[BlobRef] = field(default_factory=set)  # Their blobs are durable.
     permit_count: int = 0
     permits: WeakSet[Permit] = field(default_factory=WeakSet)
     reservation: Permit | None = None  # Made by a commitment, for the payload that follows it.
@@ -151,7 +154,7 @@ class Admission:
         """Return once the site may send its payload. With ``is_pipelined``, the slot may not exist yet."""
         with count_node_wait():
             async with self._refuse_when_stalled():
-                if is_pipelined and await self._slots.start_pin(signed):
+                if is_pipelined and await self._slots.defer_pin(signed):
                     state, slot, is_new = self._view.state, Slot(signed), True
                 else:
                     state, slot, is_new = await self._slots.pin_commitment(signed)
@@ -186,9 +189,14 @@ class Admission:
                 # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
                 return await self._slots.mark_saved(state, slot, get_progress(payload.size))
 
+            def check_read(byte_count: int) -> None:
+                self._check_upload(commitment, count, byte_count)
+                if offset + body.received_size == payload.size:
+                    self._slots.cancel_pin_timer(slot)
+
             try:
                 with count_node_wait(), self._get_site(participant).refund_after_failure(None) as count:
-                    body.after_read = partial(self._check_upload, commitment, count)
+                    body.after_read = check_read
                     state, slot = await _outlive_connection(store_and_record(state, slot), body, payload.size - offset)
             except _ClosedRoundError:
                 with count_node_wait():
@@ -196,6 +204,7 @@ class Admission:
                     state, slot = await self._slots.require_saved_slot(state, slot, progress)
             finally:
                 permit.release()
+                self._slots.start_deferred_pin(slot)  # After a failure, so that any node can resume the upload.
         return await self._build_status(state, slot)
 
     async def record_answer(
@@ -356,26 +365,51 @@ class Admission:
     async def _receive_answer(
         self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody, offset: int
     ) -> tuple[RoundState, Slot]:
-        answers = self._get_site(slot.participant).answers[len(slot.answers)]
+        site = self._get_site(slot.participant)
+        answers = site.answers[len(slot.answers)]
         if answer not in answers and len(answers) >= MAX_DISTINCT_ANSWER_COUNT:
             message = f"{slot.participant!r} sent {len(answers)} different answers to one challenge, which is the limit"
             raise RefusalError(Reason.UPLOAD_LIMIT, message)
         answers.add(answer)
 
-        async def store_and_record() -> tuple[RoundState, Slot]:
-            await self._store_answer(slot, answer, body, offset)
+        is_last, read_body = len(slot.answers) == EXCHANGE_COUNT - 1, partial(_read_body, body)
+
+        async def store_then_record() -> tuple[RoundState, Slot]:
+            await self._store_answer(slot, answer, read_body, offset)
+            if is_last:
+                await self._records.store_inline_answers(set(slot.answers) - site.stored_answers)
             reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
             return await self._slots.append_answer(state, slot, answer)
 
-        return await _outlive_connection(store_and_record(), body, answer.size - offset)
+        async def record_while_storing() -> tuple[RoundState, Slot]:
+            content, writes = bytearray(), list[asyncio.Task[tuple[RoundState, Slot]]]()
 
-    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody, offset: int) -> None:
+            async def read_and_record(buffer: memoryview, timeout_s: float) -> int:
+                byte_count = await read_body(buffer, timeout_s)
+                content.extend(buffer[:byte_count])
+                if byte_count and len(content) == answer.size and hash_bytes(content) == answer.digest:
+                    writes.append(start_task(self._slots.append_answer(state, slot, answer, bytes(content))))
+                return byte_count
+
+            await self._store_answer(slot, answer, read_and_record, offset)
+            return await writes[0]
+
+        # Between regions, the transaction takes up to two round trips, and need not wait for the blob's one.
+        is_inline = not is_last and offset == 0 < answer.size <= MAX_INLINE_ANSWER_SIZE and self._has_distant_regions()
+        work = record_while_storing() if is_inline else store_then_record()
+        return await _outlive_connection(work, body, answer.size - offset)
+
+    def _has_distant_regions(self) -> bool:
+        return has_distant_regions(self._runtime.blobs.peers.health.view)
+
+    async def _store_answer(self, slot: Slot, answer: BlobRef, read_body: BodyReader, offset: int) -> None:
         priority = Priority.LATER_ANSWER if slot.answers else Priority.FIRST_ANSWER
         permit = self._create_permit(slot.participant, priority, answer.size)
         try:
             await self._runtime.blobs.receive_upload(
-                _format_answer_upload_id(slot), answer, offset, partial(_read_body, body), permit, may_use_reserve=True
+                _format_answer_upload_id(slot), answer, offset, read_body, permit, may_use_reserve=True
             )
+            self._get_site(slot.participant).stored_answers.add(answer)
         except RefusalError as error:
             if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
                 message = f"the body is not the one that the Authorization header signs: {error.message}"

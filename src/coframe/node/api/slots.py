@@ -4,6 +4,7 @@ Every step is idempotent, works on any node and is decided by a conditional writ
 """
 
 import asyncio
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec import UNSET
@@ -23,8 +24,20 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, RoundRecord
 from coframe.protocol.signatures import Signed
+from coframe.storage.blobs.ingest import MIRROR_DELAY_S
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
+
+PIN_DELAY_S = MIRROR_DELAY_S  # A slower upload can resume on another node, which needs its slot.
+
+
+@dataclass
+class _DeferredPin:
+    """A commitment that has been admitted without a write."""
+
+    slot: Slot
+    timer: asyncio.TimerHandle
+    task: asyncio.Task[object] | None = None  # The write of the pin by itself.
 
 
 class UploadProgress(NamedTuple):
@@ -47,13 +60,13 @@ class SlotTransitions:
         self._node_index = node_index
         self._cached_slots: dict[str, Slot] = {}  # As this process last wrote them. They save the next request a read.
         self._pinned_rounds: dict[str, int] = {}  # The newest round in which each site is known to have a slot.
-        self._started_pins: dict[str, tuple[Slot, asyncio.Task[object]]] = {}  # Each site's newest, of ``start_pin``.
+        self._deferred_pins: dict[str, _DeferredPin] = {}  # Until the site's payload is saved.
 
-    async def start_pin(self, signed: Signed[Commitment]) -> bool:
-        """Pin a commitment in the background if it appears to be the site's first, and return whether it does.
+    async def defer_pin(self, signed: Signed[Commitment]) -> bool:
+        """Admit a commitment without a write if it appears to be the site's first, and return whether it does.
 
-        The payload is received meanwhile, and ``mark_saved`` waits for the pin. So in one round, a site can make each
-        process store one payload that no slot names.
+        ``mark_saved`` then pins and saves in one transaction, unless ``PIN_DELAY_S`` passes before. So in one round, a
+        site can make each process store one payload that no slot names.
         """
         round_number, participant, state = signed.message.round_number, signed.message.participant, self._view.state
         if not is_round_open(state, round_number):
@@ -61,12 +74,25 @@ class SlotTransitions:
         await check_commitment(self._records, state, signed)
         if await self._ledger.get_local_slot(round_number, participant) is not None:
             return False
-        started_slot, _ = self._started_pins.get(participant, (None, None))
-        if started_slot is not None and started_slot.commitment.message.round_number == round_number:
+        if (pin := self._deferred_pins.get(participant)) and pin.slot.commitment.message.round_number == round_number:
             return False
-        self._cached_slots[participant] = Slot(signed)
-        self._started_pins[participant] = Slot(signed), start_task(self.pin_commitment(signed))
+        slot = self._cached_slots[participant] = Slot(signed)
+        timer = asyncio.get_running_loop().call_later(PIN_DELAY_S, self.start_deferred_pin, slot)
+        self._deferred_pins[participant] = _DeferredPin(slot, timer)
         return True
+
+    def cancel_pin_timer(self, slot: Slot) -> None:
+        """The whole payload has arrived, so a pin by itself would only delay the save."""
+        if (pin := self._find_deferred_pin(slot)) is not None:
+            pin.timer.cancel()
+
+    def start_deferred_pin(self, slot: Slot) -> None:
+        if (pin := self._find_deferred_pin(slot)) is not None and pin.task is None:
+            pin.task = start_task(self.pin_commitment(slot.commitment))
+
+    def _find_deferred_pin(self, slot: Slot) -> _DeferredPin | None:
+        pin = self._deferred_pins.get(slot.participant)
+        return pin if pin is not None and pin.slot == slot else None
 
     async def pin_commitment(self, signed: Signed[Commitment]) -> tuple[RoundState, Slot, bool]:
         """Also return whether this call created the slot."""
@@ -103,15 +129,19 @@ class SlotTransitions:
 
     async def mark_saved(self, state: RoundState, slot: Slot, progress: UploadProgress) -> tuple[RoundState, Slot]:
         """The receipt must not precede this transaction, nor the transaction the payload's durable copies."""
-        started_slot, pin_task = self._started_pins.get(slot.participant, (None, None))
-        if pin_task is not None and started_slot == slot:
-            await asyncio.wait([pin_task])
-            if pin_task.exception() is not None:
+        saved, is_written = replace(slot, node_index=self._node_index), False
+        if (pin := self._find_deferred_pin(slot)) is not None:
+            pin.timer.cancel()
+            if pin.task is None:
+                is_written = await self._ledger.swap_slot(None, saved, state)
+            else:
+                await asyncio.wait([pin.task])
+            if not is_written and (pin.task is None or pin.task.exception() is not None):
                 await self.pin_commitment(slot.commitment)  # It raises a final refusal again.
-        saved = replace(slot, node_index=self._node_index)
-        if await self._ledger.swap_slot(slot, saved, state):
+        if is_written or await self._ledger.swap_slot(slot, saved, state):
             reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
             self._cached_slots[slot.participant] = saved
+            self._deferred_pins.pop(slot.participant, None)
             return state, saved
         return await self.require_saved_slot(state, slot, progress)
 
@@ -147,12 +177,17 @@ class SlotTransitions:
             raise RefusalError(Reason.CONFLICT, message)
         return state, slot
 
-    async def append_answer(self, state: RoundState, slot: Slot, answer: BlobRef) -> tuple[RoundState, Slot]:
-        """Record the durable ``answer``, unless its challenge has got another answer or the slot a verdict."""
+    async def append_answer(
+        self, state: RoundState, slot: Slot, answer: BlobRef, content: bytes | None = None
+    ) -> tuple[RoundState, Slot]:
+        """Record ``answer``, unless its challenge has got another answer or the slot a verdict.
+
+        Its blob must be durable, unless the transaction carries its ``content``.
+        """
         exchange_index = len(slot.answers)
         while slot.is_pending and len(slot.answers) == exchange_index:
             answered = replace(slot, answers=(*slot.answers, answer))
-            if await self._ledger.swap_slot(slot, answered):
+            if await self._ledger.swap_slot(slot, answered, inline_answer=content):
                 reach_crash_point(CrashPoint.AFTER_ANSWER_RECORDED)
                 if len(answered.answers) < EXCHANGE_COUNT:
                     self._cached_slots[slot.participant] = answered

@@ -17,6 +17,7 @@ from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, Reason
@@ -34,6 +35,7 @@ class Controller:
         self,
         ledger: Ledger,
         view: RoundView,
+        records: Records,
         peers: Peers,
         follower: RoundFollower,
         opener: Opener,
@@ -42,6 +44,7 @@ class Controller:
     ) -> None:
         self._ledger = ledger
         self._view = view
+        self._records = records
         self._peers = peers
         self._follower = follower
         self._opener = opener
@@ -110,6 +113,7 @@ class Controller:
         if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
             message = "an administrator revoked or replaced the site's key before it had answered every challenge"
             verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))
+        await self._records.store_inline_answers(slot.answers)
         await active.table.record_verdict(slot, verdict)
 
     async def _adopt_state(self, written: RoundState | None) -> None:

@@ -161,6 +161,11 @@ async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState,
     """Refuse the deltas that have no verdict, and commit the report. Return None if this attempt must be repeated."""
 
     async def refuse_slot(slot: Slot) -> None:
+        try:
+            await records.store_inline_answers(slot.answers)
+        except RefusalError as error:
+            if error.reason is not Reason.STORAGE_FULL:  # An abort must end a round also on full disks.
+                raise
         await ledger.swap_slot(slot, replace(slot, verdict=Verdict(abort), decided_at_ms=get_unix_time_ms()))
 
     slots = await ledger.list_slots(state.round_number)

@@ -64,6 +64,7 @@ MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never pas
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
 KEY_WITHDRAWAL_PREFIX = "key_withdrawals/"  # The newest round in which an administrator withdrew a site's key.
 SLOT_PREFIX = "slots/"
+INLINE_ANSWER_PREFIX = f"{SLOT_PREFIX}answers/"  # By digest: small answers whose blobs may not be durable.
 ATTEMPT_PREFIX = "attempts/"  # By the round whose report will list them.
 ROUND_TIME_PREFIX = "elapsed/"  # A recent round time in decimal milliseconds.
 REVISION_PREFIX = "revisions/"
@@ -434,9 +435,16 @@ class Ledger:
     def watch_slots(self, round_number: int) -> AsyncIterator[tuple[bool, list[Slot]]]:
         return self._watch_messages(_format_slot_key(round_number, ""), Slot)
 
-    async def swap_slot(self, previous: Slot | None, slot: Slot, open_state: RoundState | None = None) -> bool:
+    async def swap_slot(
+        self,
+        previous: Slot | None,
+        slot: Slot,
+        open_state: RoundState | None = None,
+        inline_answer: bytes | None = None,
+    ) -> bool:
         """Replace ``previous`` with ``slot``. Pinning and saving also pass the ``open_state`` that they require.
 
+        ``inline_answer`` is the content of the newest answer of ``slot``.
         A slot with a verdict is never replaced: a node may have added its delta to a sum, or told the site.
         """
         if previous is not None and previous.verdict is not None:
@@ -444,7 +452,11 @@ class Ledger:
         key = _format_slot_key(slot.commitment.message.round_number, slot.participant)
         expected = {} if open_state is None else _build_state_conditions(open_state)
         expected[key] = None if previous is None else encode_message(previous)
-        return await self._metadata.transact(expected, {key: encode_message(slot)})
+        puts = {} if inline_answer is None else {INLINE_ANSWER_PREFIX + slot.answers[-1].digest: inline_answer}
+        return await self._metadata.transact(expected, {key: encode_message(slot), **puts})
+
+    async def get_inline_answer(self, answer: BlobRef) -> bytes | None:
+        return await self._metadata.get(INLINE_ANSWER_PREFIX + answer.digest)
 
     # The chain.
 

@@ -1,5 +1,6 @@
 """Cached reads of immutable records: configurations, rosters, results, revisions and reports."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
@@ -18,6 +19,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
 from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.scheduling import await_all
 
 OLDER_ROUND_TIME_FRACTION = 0.2  # Any site can ask for old rounds, and each miss decodes a whole report.
 
@@ -58,6 +60,15 @@ class Records:
         blob = describe_blob(BlobKind.RECORD, round_number, data)
         await self._blobs.put(blob, data)
         return blob
+
+    async def store_inline_answers(self, answers: Iterable[BlobRef]) -> None:
+        """Make the blobs of recorded ``answers`` durable. It must precede a slot's last answer, and its verdict."""
+
+        async def store_answer(answer: BlobRef) -> None:
+            if (content := await self._ledger.get_inline_answer(answer)) is not None:
+                await self._blobs.put(answer, content)
+
+        await await_all(map(store_answer, answers))
 
     async def get_config(self, blob: BlobRef) -> PoolConfig:
         return await self._configs.get_result(blob, lambda: self.read_message(blob, PoolConfig))

@@ -89,7 +89,9 @@ class CoreWorker:
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
         self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
         publisher = Publisher(ledger, records, runtime.keys, control, self.peers, checkers)
-        self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
+        self._controller = Controller(
+            ledger, view, records, self.peers, self._follower, self._opener, publisher, wakeups
+        )
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
             SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
