@@ -47,7 +47,7 @@ class FakeSocket:
 def test_only_a_long_path_gets_bbr(round_trip_us, default, allowed, expected, monkeypatch):
     monkeypatch.setattr(congestion, "limit_pacing_rate", (limited_transports := []).append)
     connection = FakeSocket(default, allowed, round_trip_us)
-    select_congestion_control(SimpleNamespace(get_extra_info=lambda _: connection), MIN_LONG_NODE_PATH_S)
+    select_congestion_control(SimpleNamespace(get_extra_info=lambda _: connection), MIN_LONG_NODE_PATH_S, True)
     assert connection.algorithm == expected
     assert len(limited_transports) == (round_trip_us == 70_000 and expected == b"bbr")
 

@@ -90,7 +90,7 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
         header = request.headers.get("Authorization", "").encode(errors="surrogateescape")
         if not hmac.compare_digest(header, expected_header):
             return web.Response(status=401, text="the control port admits only the nodes of this pool")
-        select_congestion_control(request.transport, MIN_LONG_NODE_PATH_S)
+        select_congestion_control(request.transport, MIN_LONG_NODE_PATH_S, limits_pacing=True)
         return await run_handler(handler, request)
 
     application = web.Application(middlewares=[guard_request], client_max_size=MAX_REQUEST_SIZE)

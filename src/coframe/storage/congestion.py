@@ -37,10 +37,13 @@ def _replace_bbr(connection: SocketOptions) -> None:
                 connection.setsockopt(socket.IPPROTO_TCP, option, algorithm)
 
 
-def select_congestion_control(transport: asyncio.BaseTransport | None, min_long_path_s: float) -> None:
+def select_congestion_control(
+    transport: asyncio.BaseTransport | None, min_long_path_s: float, limits_pacing: bool = False
+) -> None:
     """Select BBR on a long path if the system allows it, and avoid it on a short one.
 
     At 70 ms and 0.1% loss, a loss-based algorithm carries under 1 MB/s (``journal/congestion-control.md``).
+    ``limits_pacing`` is for long transfers between nodes. On the sites' sockets it delayed the last downloads by 1.3 s.
     """
     if transport is None or (connection := transport.get_extra_info("socket")) is None:
         return
@@ -48,7 +51,8 @@ def select_congestion_control(transport: asyncio.BaseTransport | None, min_long_
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_ROUND_TRIP_US.size)
         if min_long_path_s * 1e6 <= _MIN_ROUND_TRIP_US.unpack(info)[0] < _NO_SAMPLE:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-            limit_pacing_rate(transport)
+            if limits_pacing:
+                limit_pacing_rate(transport)
         else:
             _replace_bbr(connection)
 

@@ -20,13 +20,14 @@ MAX_LOSS_FRACTION = 0.02
 # Loss without a queue is random, and a lower rate would not reduce it.
 MIN_QUEUE_DELAY_S, MIN_QUEUE_DELAY_FRACTION = 0.005, 0.05
 DECREASE_FACTOR = 0.8
+MIN_INCREASE_BYTES_PER_S = 100_000  # A constant step makes the rates of competing sockets converge.
 MIN_INCREASE_FRACTION = 0.03  # It doubles with each interval that shows no queue.
 MAX_INCREASE_FRACTION = 1.0  # The limit is then removed.
 MIN_RATE_BYTES_PER_S = 256 << 10
 
 _SO_MAX_PACING_RATE = getattr(socket, "SO_MAX_PACING_RATE", 47)
 _UNLIMITED_RATE = 0xFFFFFFFF
-_TCP_INFO = struct.Struct("=68xI76xI48xQQ")  # tcpi_rtt, tcpi_min_rtt, tcpi_bytes_sent and tcpi_bytes_retrans.
+_TCP_INFO = struct.Struct("=68xI32xQ36xI48xQQ")  # tcpi_rtt, _pacing_rate, _min_rtt, _bytes_sent and _bytes_retrans.
 
 
 class SocketSample(NamedTuple):
@@ -35,6 +36,7 @@ class SocketSample(NamedTuple):
     min_round_trip_s: float
     sent_bytes: int  # Cumulative, with the retransmitted ones.
     retransmitted_bytes: int
+    pacing_bytes_per_s: int = 0
 
     @property
     def has_queue(self) -> bool:
@@ -56,13 +58,14 @@ class PacingLimit:
         lost_bytes = sample.retransmitted_bytes - previous.retransmitted_bytes
         is_bulk = sent_bytes >= MIN_BULK_BYTES
         if is_bulk and sample.has_queue and lost_bytes > MAX_LOSS_FRACTION * sent_bytes:
-            sent_rate = min(self.bytes_per_s, sent_bytes / (sample.time_s - previous.time_s))
-            self.bytes_per_s = max(MIN_RATE_BYTES_PER_S, DECREASE_FACTOR * sent_rate)
+            # The socket may have been idle for most of the interval.
+            sent_rate = max(sent_bytes / (sample.time_s - previous.time_s), DECREASE_FACTOR * sample.pacing_bytes_per_s)
+            self.bytes_per_s = max(MIN_RATE_BYTES_PER_S, DECREASE_FACTOR * min(self.bytes_per_s, sent_rate))
             self.increase_fraction = MIN_INCREASE_FRACTION
         elif is_bulk and sample.has_queue:
-            self.bytes_per_s *= 1 + MIN_INCREASE_FRACTION
+            self.bytes_per_s += MIN_INCREASE_BYTES_PER_S
         elif self.increase_fraction < MAX_INCREASE_FRACTION:
-            self.bytes_per_s *= 1 + self.increase_fraction
+            self.bytes_per_s += max(MIN_INCREASE_BYTES_PER_S, self.increase_fraction * self.bytes_per_s)
             self.increase_fraction *= 2
         else:
             self.bytes_per_s = math.inf
@@ -81,8 +84,9 @@ def limit_pacing_rate(transport: asyncio.BaseTransport) -> None:
 
     def read_sample() -> SocketSample:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        round_trip_us, min_round_trip_us, sent_bytes, retransmitted_bytes = _TCP_INFO.unpack(info)
-        return SocketSample(loop.time(), round_trip_us / 1e6, min_round_trip_us / 1e6, sent_bytes, retransmitted_bytes)
+        round_trip_us, pacing_rate, min_round_trip_us, sent_bytes, retransmitted_bytes = _TCP_INFO.unpack(info)
+        round_trips_s = round_trip_us / 1e6, min_round_trip_us / 1e6
+        return SocketSample(loop.time(), *round_trips_s, sent_bytes, retransmitted_bytes, pacing_rate)
 
     def adjust_limit(limit: PacingLimit) -> None:
         if transport.is_closing():

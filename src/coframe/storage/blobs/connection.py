@@ -41,7 +41,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        select_congestion_control(transport, MIN_LONG_NODE_PATH_S)
+        select_congestion_control(transport, MIN_LONG_NODE_PATH_S, limits_pacing=True)
         if self._on_connected is not None:
             self._on_connected(self)
 
