@@ -281,9 +281,15 @@ class RoundContext:
         rows = zip(accepted, _list_measurements(accepted), self._cap_weights(accepted), strict=True)
         return [entry for entry, measured, weight in rows if weight < measured.weight]
 
-    def list_fill_terms(self, accepted: Sequence[Decided], omitted_sites: Collection[str] = ()) -> list[FillTerm]:
-        """Return what keeps the sites' shares steady, without the references of ``omitted_sites``."""
-        return list_fill_terms(self.config.gates, self.record, self._compute_fill_weights(accepted, omitted_sites))
+    def list_fill_terms(
+        self, accepted: Sequence[Decided], omitted_sites: Collection[str] = (), total_weight: int | None = None
+    ) -> list[FillTerm]:
+        """Return what keeps the sites' shares steady, without the references of ``omitted_sites``.
+
+        The total weight limits the fills. ``total_weight`` replaces that of ``accepted``.
+        """
+        fill_weights = self._compute_fill_weights(accepted, omitted_sites, total_weight)
+        return list_fill_terms(self.config.gates, self.record, fill_weights)
 
     def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None, thread_count: int = 1) -> int:
         """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition."""
@@ -431,7 +437,9 @@ class RoundContext:
             review, history=history, fill_weights=fill_weights or UNSET, omitted_sites=tuple(omitted_sites) or UNSET
         )
 
-    def _compute_fill_weights(self, accepted: Sequence[Decided], omitted_sites: Collection[str]) -> dict[str, int]:
+    def _compute_fill_weights(
+        self, accepted: Sequence[Decided], omitted_sites: Collection[str], total_weight: int | None = None
+    ) -> dict[str, int]:
         history = self.record.get_history()
         if (shares := select_shares(self.config, history)) is UNSET:
             return {}
@@ -442,7 +450,9 @@ class RoundContext:
         for site, affiliation in (self.record.affiliations or {}).items():
             limits[site] = min(limits.get(site, FULL_WEIGHT), get_steady_weight(shares, site)) // affiliation.site_count
         limits |= dict.fromkeys(omitted_sites, 0)
-        return compute_fill_weights(shares, self.record.round_number, limits, weights, self._sum_weights(accepted))
+        return compute_fill_weights(
+            shares, self.record.round_number, limits, weights, total_weight or self._sum_weights(accepted)
+        )
 
     def _decode_payload(
         self, payload: Bytes, thread_count: int, cache: DecodingCache | None = None

@@ -19,7 +19,7 @@ from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import list_submissions
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import Bytes
+from coframe.protocol.encoding import MAX_INTEGER, Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Submission, select_accepted
@@ -68,7 +68,7 @@ class FillSum:
 
         The close corrects any wrong guess. It also adds the earlier updates, whose factors depend on all fills.
         """
-        verdicts, handled, previous_terms = Notifier(), None, set[AssignedTerm]()
+        verdicts, handled = Notifier(), None
         table.verdict_listeners.append(lambda _: verdicts.notify())
         while self._shares and not self._is_sealed:
             node_indices = self._checkers.regions.get(self._checkers.get_region(self._node_index), ())
@@ -82,11 +82,10 @@ class FillSum:
             if self._node_index in node_indices and (accepted := select_accepted(decided)):
                 terms = self._list_terms(accepted, expected, node_indices)
                 terms = [term for term in terms if term.blob.kind is BlobKind.SUBMISSION]
-                # While the fills exceed their limit, each verdict changes every factor. So a term waits until a
-                # verdict has left it unchanged, and only the close corrects an added one.
-                added = {term.blob: term for term in self._fills.terms}
-                settled = set(terms) if is_late() or not expected else previous_terms
-                previous_terms = set(terms)
+                # While the fills exceed their limit, each verdict changes every factor. So a term waits until the limit
+                # no longer scales it, and only the close corrects an added one.
+                added, is_final = {term.blob: term for term in self._fills.terms}, is_late() or not expected
+                settled = set(terms if is_final else self._list_terms(accepted, expected, node_indices, MAX_INTEGER))
                 terms = [added.get(term.blob, term) for term in terms if term.blob in added or term in settled]
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
@@ -112,7 +111,11 @@ class FillSum:
             self._fills = Fills()
 
     def _list_terms(
-        self, accepted: Sequence[Submission], omitted_sites: Collection[str], node_indices: Sequence[int]
+        self,
+        accepted: Sequence[Submission],
+        omitted_sites: Collection[str],
+        node_indices: Sequence[int],
+        total_weight: int | None = None,
     ) -> list[AssignedTerm]:
         def is_assigned(term: FillTerm, offset: int) -> bool:
             return node_indices[(int(term.blob.digest, 16) + offset) % len(node_indices)] == self._node_index
@@ -120,7 +123,7 @@ class FillSum:
         checksum_offset = int(self._checkers.region_count == 1)
         terms = [
             AssignedTerm(term.blob, term.factor, is_assigned(term, 0), is_assigned(term, checksum_offset))
-            for term in self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites))
+            for term in self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites), total_weight)
         ]
         return [term for term in terms if term.is_added or term.is_in_checksum]
 
