@@ -149,6 +149,32 @@ def test_region_with_slow_evaluations_delays_no_verdict_for_long(seed):
     assert get_time(trace, "state_ended") - get_time(trace, "slot_answered") < 2 * FAILOVER_S
 
 
+def run_backlog(regions: str, behaviors, slow_nodes, faults=()):
+    """Each evaluation on ``slow_nodes`` takes 0.4 s. Return the accepted count and the trace."""
+
+    def draw_job_duration(world, process, function):
+        is_evaluation = getattr(function, "func", function).__name__.startswith("evaluate_")
+        return 0.4 if is_evaluation and process.host in slow_nodes else world.draw_delay(0.01)
+
+    with replace_attributes([(World, "draw_job_duration", draw_job_duration)]):
+        report, trace, violation = run_regions(0, regions, faults, behaviors=behaviors)
+    assert violation is None
+    return len(select_accepted(report.submissions)), trace
+
+
+@pytest.mark.parametrize("wrong_nodes", [set(), {3}])
+def test_spare_regions_compute_the_verdicts_of_a_backlog(wrong_nodes):
+    behaviors, faults = (*(Behavior.HONEST,) * 48, Behavior.FORGER), create_faults("wrong_verdicts", wrong_nodes)
+    accepted_count, trace = run_backlog("abcde", behaviors, range(5), faults)
+    assert (accepted_count, list_named_nodes(trace)) == (48, wrong_nodes)
+    assert max(count_by_node(trace, "delta_evaluated").values()) < (45 if wrong_nodes else 40)
+
+
+def test_backlog_long_before_the_close_is_not_sent_to_the_third_region():
+    accepted_count, trace = run_backlog("abc", (*(Behavior.HONEST,) * 24, Behavior.STRAGGLER), {1})
+    assert accepted_count >= 24 and count_by_node(trace, "delta_evaluated")[2] == 1  # Its self-test.
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_keys_that_rotate_during_a_round_refuse_no_delta(seed):
     """Node 1 restarts after the rotations, and so finds only verdicts with revoked keys."""

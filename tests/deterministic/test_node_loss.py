@@ -7,14 +7,11 @@ from tests.deterministic.metadata import MAX_ELECTION_S
 from tests.deterministic.node_loss import ONE_REGION, THREE_REGIONS, measure_stages, run_node_loss
 
 SITE_COUNT = 150
-SEVEN_REGIONS_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with a region for each node, only two nodes rebuild the sums"
-)
 
 
 @pytest.mark.parametrize(
     ("regions", "evaluation_count"),
-    [(ONE_REGION, 1), (THREE_REGIONS, 2), pytest.param("abcdefg", 2, marks=SEVEN_REGIONS_MARK)],
+    [(ONE_REGION, 1), (THREE_REGIONS, 2), ("abcdefg", 2)],
 )
 @pytest.mark.parametrize(
     ("fault_name", "detection_s"), [("kill_node", MAX_ELECTION_S), ("freeze_node", FAILURE_TIMEOUT_S)]

@@ -21,6 +21,7 @@ from coframe.node.state.round_view import RoundView
 from coframe.node.state.wrong_results import record_wrong_result, watch_wrong_results
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.wrong_results import WrongResult
+from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.metadata import MetadataStore
 
 MAX_REPORT_ATTEMPT_COUNT = 16
@@ -73,6 +74,13 @@ def select_evaluator(slot: Slot, node_indices: Sequence[int]) -> int:
     return max(node_indices, key=lambda index: xxh3_64_intdigest(slot.participant.encode(), index))
 
 
+def select_spare_evaluators(slot: Slot, regions: Sequence[Sequence[int]]) -> list[int]:
+    """Return one node in each of two of ``regions``, or none if there are fewer regions."""
+    nodes = [select_evaluator(slot, node_indices) for node_indices in regions]
+    nodes.sort(key=lambda index: (index != slot.node_index, xxh3_64_intdigest(slot.participant.encode(), index)))
+    return nodes[:2] if len(nodes) >= 2 else []
+
+
 class CheckerSelection:
     """One node's current selection.
 
@@ -90,6 +98,9 @@ class CheckerSelection:
         self.fittest_regions: RegionNodes = {}  # Likewise, but with the nodes that returned during the round.
         self.regions: RegionNodes = {}
         self.nodes: tuple[int, ...] = ()
+        self.spare_regions: list[
+            tuple[int, ...]
+        ] = []  # The other working ones. None if links between regions are slow.
         self.changes = Notifier()
 
     @property
@@ -104,6 +115,10 @@ class CheckerSelection:
     def list_evaluators(self, slot: Slot) -> list[int]:
         """Return the slot's node in each checking region."""
         return [select_evaluator(slot, nodes) for nodes in self.regions.values()]
+
+    def list_spare_evaluators(self, slot: Slot) -> list[int]:
+        """Return the two nodes, if any, that compute the slot's verdict while the checking regions have a backlog."""
+        return select_spare_evaluators(slot, self.spare_regions)
 
     async def wait_for_other_nodes(self) -> None:
         nodes = self.nodes
@@ -174,6 +189,8 @@ class CheckerSelection:
         self.fittest_regions = rank_regions(candidates)
         regions = dict(list(ranked.items())[: self.region_count])
         nodes = tuple(sorted(index for indices in regions.values() for index in indices))
+        spare_regions = [] if has_distant_regions(health) else list(ranked.values())[self.region_count :]
+        self.spare_regions = [item for item in spare_regions if candidates[item[0]].fitness is Fitness.WORKING]
         if is_held:
             self._held = state.round_number, nodes
         if nodes != self.nodes:

@@ -35,6 +35,7 @@ ATTESTATIONS_PATH = "/attestations"
 MAX_REQUEST_COUNT = 4  # To one node at a time. Further attestations wait, and then share a request.
 MAX_HEDGED_COUNT = 16  # Verdicts that are only overdue. More would add to the overload that may have delayed them.
 HEDGING_FACTOR = 4  # A verdict is overdue after this many times the usual duration of an evaluation.
+EARLY_HEDGING_FACTOR = 5  # Times longer, while the close is far and verdicts flow. Each hedge fetches the blobs again.
 RETRY_DELAY_S = 2 * HEARTBEAT_INTERVAL_S
 # No node can recompute these refusals. They have no measurements, so they only leave a delta out.
 OBSERVED_REASONS = (
@@ -74,7 +75,7 @@ class _Result:
     repeat_delay_s: float
     sent_at: dict[int, float] = field(default_factory=dict)  # By recipient.
     matched_at: float = math.inf
-    is_hedged: bool = False
+    hedged_at: float | None = None
     is_recording: bool = False
 
 
@@ -95,6 +96,7 @@ class CrossCheck:
         self._changes = Notifier()
         self._duration_s = 0.0  # A moving average over this node's evaluations.
         self._is_running = True
+        self.is_near_close = False
         self.request_evaluation: Callable[[str], None] = lambda _: None
         table.listeners.append(self._observe_slot)
 
@@ -217,17 +219,21 @@ class CrossCheck:
 
     def _hedge_overdue_results(self) -> None:
         """The other evaluator works on the oldest delta, so a third region takes the newest ones that are overdue."""
-        overdue_before = time.monotonic() - self.hedging_delay_s
-        free_count = max(0, MAX_HEDGED_COUNT - sum(result.is_hedged for result in self._results.values()))
-        overdue = [item for item in self._results.values() if item.computed_at < overdue_before and not item.is_hedged]
-        for result in overdue[::-1][:free_count]:
-            result.is_hedged = True
+        now, delay_s = time.monotonic(), self.hedging_delay_s
+        if not self.is_near_close and now - max(self._table.advanced_at.values(), default=-math.inf) < delay_s:
+            delay_s *= EARLY_HEDGING_FACTOR
+        unhedged = [result for result in self._results.values() if result.hedged_at is None]
+        free_count = max(0, MAX_HEDGED_COUNT - (len(self._results) - len(unhedged)))
+        for result in [item for item in reversed(unhedged) if item.computed_at < now - delay_s][:free_count]:
+            result.hedged_at = now
 
     def _list_recipients(self, result: _Result, now: float) -> list[int]:
         slot = self._table.slots[result.digest.participant]
-        if not result.is_hedged and not self._is_contradicted(result):
-            nodes = self._checkers.list_evaluators(slot)
-        elif now - result.computed_at < 2 * self.hedging_delay_s:
+        escalated_at = result.computed_at + self.hedging_delay_s if result.hedged_at is None else result.hedged_at
+        if result.hedged_at is None and not self._is_contradicted(result):
+            spare_nodes = self._checkers.list_spare_evaluators(slot)
+            nodes = spare_nodes if self._node_index in spare_nodes else self._checkers.list_evaluators(slot)
+        elif now - escalated_at < self.hedging_delay_s:
             regions = list(self._checkers.ranked_regions.values())[: self._checkers.region_count + 1]
             nodes = [*self._received.get(slot.participant, ()), *(select_evaluator(slot, item) for item in regions)]
         else:

@@ -36,6 +36,13 @@ from coframe.storage.crash_points import InjectedFault, is_fault_injected
 MAX_THREADS_PER_DELTA = 8
 MAX_GATED_BYTES = 256 << 20  # Of the payloads and codes that wait for their audit.
 MAX_ADOPTION_COUNT = 64  # From one queue that stands still.
+# Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
+# the spare ones have recorded its verdict.
+# Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
+# the spare ones have recorded its verdict.
+# Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
+# the spare ones have recorded its verdict.
+MIN_BACKLOG_FACTOR = 10
 MAX_FAILURE_COUNT = 3  # On one node, for one delta.
 URGENT, ANSWERED, UNANSWERED = range(3)  # The priorities of the deltas.
 
@@ -75,7 +82,6 @@ class Evaluator:
         self._accumulator = accumulator
         self._cross_check = cross_check
         self._is_near_deadline = is_near_deadline
-        self._is_near_close = False
         self._is_past_cutoff = is_past_cutoff
         self._threads = asyncio.Semaphore(accumulator.evaluation_count)
         self._queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
@@ -94,7 +100,11 @@ class Evaluator:
     async def run(self) -> None:
         """``ChangedInputError`` ends the core worker, whose restart loads the round's inputs again."""
         await run_until_first(
-            self._follow_selection(), self._wait_for_close(), self._watch_overdue_slots(), self._evaluate_queue()
+            self._follow_selection(),
+            self._wait_for_close(),
+            self._watch_overdue_slots(),
+            self._relieve_backlog(),
+            self._evaluate_queue(),
         )
 
     def list_failed_participants(self) -> tuple[str, ...]:
@@ -111,7 +121,7 @@ class Evaluator:
             return False
         if not slot.is_answered:
             is_ungated = slot.is_pending and participant not in self._gated
-            return self._is_near_close and is_ungated and self._is_in_share(slot)
+            return self._cross_check.is_near_close and is_ungated and self._is_in_share(slot)
         return participant in self._requested or self._is_in_share(slot)
 
     def _queue_slot(self, participant: str, is_urgent: bool = False) -> None:
@@ -156,7 +166,7 @@ class Evaluator:
     async def _wait_for_close(self) -> None:
         while not (self._table.is_fully_saved or self._is_near_deadline()):
             await self._changes.wait_until(lambda: self._table.is_fully_saved, REPORT_LIFETIME_S)
-        self._is_near_close = True
+        self._cross_check.is_near_close = True
         self._queue_pending_slots()
         await asyncio.Event().wait()
 
@@ -182,6 +192,30 @@ class Evaluator:
                 is_turn = node_index in others and (others.index(node_index) + draw) % len(others) < turn
                 if is_turn and participant not in self._requested:
                     self._request_evaluation(participant)
+
+    async def _relieve_backlog(self) -> None:
+        """Two spare regions take the newest deltas of a backlog. The checking regions then only add those."""
+        while True:
+            await self._changes.wait_for_change(None)
+            while (participant := self._find_backlog_delta()) is not None:
+                self._requested.add(participant)
+                self._queue_slot(participant)
+
+    def _find_backlog_delta(self) -> str | None:
+        node_index, concurrency, queues = self._peers.node_index, self._accumulator.evaluation_count, self._table.queues
+        if (
+            node_index in self._checkers.nodes
+            or len(self._claimed) + self._queue.qsize() > concurrency
+            or sum(map(len, queues.values())) <= MIN_BACKLOG_FACTOR * concurrency * len(self._checkers.nodes) // 2
+            or len(self._checkers.spare_regions) < 2
+        ):
+            return None
+        newest = (item for queue in queues.values() for item in islice(reversed(queue.items()), MAX_ADOPTION_COUNT))
+        for participant, _ in sorted(newest, key=lambda item: -item[1]):
+            slot = self._table.slots[participant]
+            if participant not in self._requested and node_index in self._checkers.list_spare_evaluators(slot):
+                return participant
+        return None
 
     # The evaluation.
 
@@ -216,6 +250,7 @@ class Evaluator:
                 self._record_failure(participant, error)
             else:
                 self._claimed.discard(participant)
+                self._changes.notify()
 
     async def _read_blobs(self, slot: Slot, payload: Bytes | None = None) -> tuple[Bytes, Sequence[Bytes]]:
         if payload is not None:
