@@ -26,13 +26,16 @@ from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.rewrites import RewriteError, raise_after_rewrite
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import NodeSettings, build_address
+from coframe.node.state.change_records import authorize_writes
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol import key_changes
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.administration import MEMBERS_PATH, build_first_anchor
+from coframe.protocol.authorization import SignedRequest
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.key_changes import (
     KeySetChange,
     build_first_chain,
@@ -71,6 +74,10 @@ def _get_private_keys(name: str) -> PrivateKeys:
     return PrivateKeys(get_key(name).seed.hex())
 
 
+def _get_administrator() -> Member:
+    return Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
+
+
 def get_signer(name: str) -> Signer:
     """``name`` is "root", or "node" and a node's index."""
     return Signer(get_key(name))
@@ -84,7 +91,9 @@ def _get_trust_root(regions: tuple[str, ...], genesis_hash: str) -> TrustRoot:
     origin = PoolOrigin(hash_message(root.message), genesis_hash, ())
     node_keys = {index: _get_private_keys(f"node{index}").public_keys for index in range(len(regions))}
     with replace_attributes([(key_changes, "secrets", SimpleNamespace(token_hex=lambda size: "ab" * size))]):
-        chain = build_first_chain(origin, root, root_keys, KeySetChange(node_keys, dict(enumerate(regions))))
+        anchor_hash = hash_message(build_first_anchor(_get_administrator()))
+        change = KeySetChange(node_keys, dict(enumerate(regions)), anchor_hash=anchor_hash)
+        chain = build_first_chain(origin, root, root_keys, change)
     return TrustRoot.from_confirmed_chain(chain.pool_id, chain)
 
 
@@ -143,7 +152,7 @@ class SimulatedPool:
         for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
             keys.adopt_keys(self.trust_root, private_keys)
         self.identity = PoolIdentity(self.trust_root.pool_id, urls, None)
-        self.administrator = Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
+        self.administrator = _get_administrator()
         for host in world.nodes:
             for blob, data in blobs.items():
                 self.disks.store_blob(host, blob, data)
@@ -151,10 +160,18 @@ class SimulatedPool:
     async def found_pool(self, site_names: Iterable[str], last_round: int | None) -> None:
         ledger = Ledger(SimulatedMetadataStore(self.etcd, 0), self.node_keys[0])
         await ledger.initialize(self.genesis, self.administrator, last_round)
-        await ledger.swap_members([(None, Member(name, public_key=get_key(name).public_key)) for name in site_names])
+        await self.enroll_sites(site_names)
         for host in self.world.nodes:
             for name in self.worker_names:
                 self.start_worker(host.index, name)
+
+    async def enroll_sites(self, names: Iterable[str]) -> None:
+        """Write what an API worker would for the administrator's request."""
+        ledger = Ledger(SimulatedMetadataStore(self.etcd, 0), self.node_keys[0])
+        members = [Member(name, public_key=get_key(name).public_key) for name in names]
+        target, body = f"{MEMBERS_PATH}?after={await ledger.get_request_hash()}", encode_message(members)
+        with authorize_writes(SignedRequest.sign(get_key("admin"), self.trust_root.pool_id, "PUT", target, body)):
+            await ledger.swap_members([(None, member) for member in members])
 
     def start_worker(self, node_index: int, name: str) -> None:
         process = self.processes[node_index, name] = Process(f"node{node_index}/{name}", node_index)

@@ -17,21 +17,18 @@ from coframe.node.rounds import director, reducer
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.director import ResultDirector
 from coframe.node.rounds.reducer import Reducer
-from coframe.node.state.ledger import Ledger
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import RoundReport, select_accepted
 from tests.deterministic.evaluation import ANSWER_SIZE
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import Process
-from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.mutations import Edit, compile_edits
-from tests.deterministic.nodes import SimulatedPool, get_key
+from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import Behavior, Fault, Scenario
 from tests.deterministic.schedule import run_scenario, start_pool
 from tests.deterministic.sites import create_client
@@ -168,8 +165,7 @@ def test_schedules_find_the_reverted_fix(name):
 
 async def enroll_absent_site(pool: SimulatedPool) -> None:
     """It sends nothing, so each round stays open until its deadline."""
-    member = Member("absent", public_key=get_key("absent").public_key)
-    await Ledger(SimulatedMetadataStore(pool.etcd, 0), pool.node_keys[0]).swap_members([(None, member)])
+    await pool.enroll_sites(["absent"])
 
 
 def measure_deadline_shift_after_restart(seed: int) -> float:

@@ -15,7 +15,11 @@ from coframe.node.keys.history_checker import HistoryChecker
 from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState
 from coframe.node.rounds import active_round
 from coframe.node.rounds.record_builder import RecordBuilder
+from coframe.node.state.change_records import authorize_writes
 from coframe.node.state.ledger import REVISION_PREFIX, STATE_KEY, Ledger, RoundState, format_numbered_key
+from coframe.protocol.administration import MEMBER_KEY_PATH
+from coframe.protocol.api import KeyRotation
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, encode_message, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import RoundPolicy
@@ -100,16 +104,20 @@ def test_record_that_one_region_builds_wrongly_opens_no_round(monkeypatch, is_re
 @pytest.mark.parametrize("is_reverted", [False, True])
 def test_site_that_keeps_rotating_its_key_does_not_block_the_opening(is_reverted):
     async def rotate_keys(pool: SimulatedPool, checker: Checker, _: object) -> bool:
-        ledger, previous = Ledger(SimulatedMetadataStore(pool.etcd, 0), pool.node_keys[0]), None
+        ledger, key = Ledger(SimulatedMetadataStore(pool.etcd, 0), pool.node_keys[0]), get_key("rotating")
+        await pool.enroll_sites(["rotating"])
         for index in range(100):
-            member = Member("rotating", public_key=get_key(f"key{index}").public_key)
-            assert await ledger.swap_members([(previous, previous := member)], is_rotation=index > 0)
-            if index == 0:
+            previous, key = key, get_key(f"key{index}")
+            body = encode_message(key.sign_message(KeyRotation(pool.trust_root.pool_id, "rotating", key.public_key)))
+            with authorize_writes(SignedRequest.sign(previous, pool.trust_root.pool_id, "POST", MEMBER_KEY_PATH, body)):
+                old, new = (Member("rotating", public_key=item.public_key) for item in (previous, key))
+                assert await ledger.swap_members([(old, new)], is_rotation=True)
+            if index == 0:  # The founding's limit is not signed.
                 await ledger.put_settings(replace(await ledger.get_settings(), last_round=1), None)
             await asyncio.sleep(ONE_WAY_DELAY_S / 2)
         return checker.state.record is not None
 
-    with revert_check(is_reverted, Edit(RecordBuilder, "_undo_rotations", {"await undo_rotation(member)": "member"})):
+    with revert_check(is_reverted, Edit(RecordBuilder, "handle_proposal", {"proposal.position": "None"})):
         assert run_pool(rotate_keys, DistantWorld(), last_round=0) != is_reverted
 
 
@@ -144,6 +152,7 @@ def test_record_that_one_host_writes_is_neither_signed_nor_run(monkeypatch, is_r
     if is_reverted:
         for module in (history_checker, active_round):
             monkeypatch.setattr(module, "require_endorsed_record", lambda *_: None)
+        monkeypatch.setattr(RoundState, "check_inputs", lambda _: None)
     monkeypatch.setattr(Checker, "check_record", lambda *_: None)
     monkeypatch.setattr(Checker, "check_outcome", lambda *_: None)
     assert run_pool(forge_record) == (is_reverted, is_reverted)

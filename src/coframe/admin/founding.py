@@ -20,7 +20,7 @@ from coframe.client.requests import ClientOptions
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.founding import FOUNDING_PATH, Founding, FoundingOffer
-from coframe.protocol.members import Role
+from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TRUST_PATH, TrustChain, TrustRoot
@@ -44,7 +44,9 @@ def may_found_pool(credentials: Credentials) -> bool:
 
 def create_chain(directory: Path, offers: Sequence[FoundingOffer]) -> TrustChain:
     """Return the chain of a new pool, which certifies the keys in ``offers``."""
-    identity, path = load_credentials(directory).identity, get_root_key_path(directory)
+    credentials, path = load_credentials(directory), get_root_key_path(directory)
+    identity = credentials.identity
+    administrator = Member(credentials.name, Role.ADMINISTRATOR, credentials.key.public_key)
     actual = [(offer.directory_id, offer.genesis_hash, offer.node_index, offer.node_count) for offer in offers]
     if actual != [(identity.pool_id, offers[0].genesis_hash, index, len(offers)) for index in range(len(offers))]:
         raise CoframeError(
@@ -55,7 +57,7 @@ def create_chain(directory: Path, offers: Sequence[FoundingOffer]) -> TrustChain
         create_root_key(path)
     nonces = (identity.pool_id, secrets.token_hex(32), *(offer.nonce for offer in offers))
     node_keys = {offer.node_index: offer.keys for offer in offers}
-    return found_trust_chain(path, offers[0].genesis_hash, nonces, node_keys, identity.ca_certificate)
+    return found_trust_chain(path, offers[0].genesis_hash, nonces, node_keys, identity.ca_certificate, administrator)
 
 
 def bind_credentials(credentials: Credentials, chain: TrustChain) -> Credentials:

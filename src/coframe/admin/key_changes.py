@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -13,8 +13,9 @@ import msgspec
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.transport import PoolClient
+from coframe.protocol.administration import ADOPTIONS_PATH, Adoption, ChangeProof, hash_members
 from coframe.protocol.encoding import encode_message, hash_message
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.key_changes import (
     FIRST_ROOT_PATH,
     KEY_REQUESTS_PATH,
@@ -28,7 +29,7 @@ from coframe.protocol.key_changes import (
 )
 from coframe.protocol.key_offers import is_offer_authentic
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
-from coframe.protocol.signatures import Signed, merge_signatures
+from coframe.protocol.signatures import Signed, Signer, merge_signatures
 from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, Checkpoint, RootStatement, TrustChain
 
 OFFER_TIMEOUT_S = 15.0
@@ -134,8 +135,25 @@ class RootSession:
                     checkpoint = await _fetch_checkpoint(self._client)
             except (TimeoutError, UnavailableError):
                 return
-            self.status = await fetch_key_status(self._client)
-            await self.apply_change(KeySetChange(checkpoint=checkpoint))
+            await self.adopt_state(KeySetChange(checkpoint=checkpoint))
+
+    async def adopt_state(self, change: KeySetChange, check_state: Callable[[ChangeProof], None] | None = None) -> None:
+        """Vouch for the members and settings that one node reports, unless ``check_state`` raises.
+
+        No round opens between the request and the key set.
+        """
+        adoption = Adoption(self.chain.trust_version, secrets.token_hex(32))
+        signed = Signer(self.root_keys.signing_key).sign_message(adoption)
+        proof = await self._client.request("POST", ADOPTIONS_PATH, ChangeProof, signed)
+        if (proof.anchor.request_hash, proof.anchor.members_hash) != (
+            adoption.request_hash,
+            hash_members(proof.members),
+        ):
+            raise IntegrityError("the node's anchor is of another request, or of other members than it lists")
+        if check_state is not None:
+            check_state(proof)
+        self.status = await fetch_key_status(self._client)
+        await self.apply_change(replace(change, anchor_hash=hash_message(proof.anchor)))
 
     def check_node_indices(self, node_indices: Collection[int]) -> None:
         if unknown := sorted(index for index in node_indices if index >= self.status.node_count):

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.admin.backup import Backup
@@ -38,6 +38,8 @@ from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords, write_initial_records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.workers.supervisor import lock_node_directory
+from coframe.protocol.administration import MEMBERS_PATH
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Member, Role
@@ -67,6 +69,17 @@ def _choose_administrator(members: Collection[Member], credentials: Credentials)
             return credentials, member
     key = SigningKey.generate()
     return dataclasses.replace(credentials, key=key), Member(credentials.name, Role.ADMINISTRATOR, key.public_key)
+
+
+def _sign_enrollment(
+    administrator: Member, root_key: RootKeyFile | None, trust_root: TrustRoot
+) -> SignedRequest | UnsetType:
+    """Without the root key, a pool of several regions needs `pool adopt` before a new administrator counts."""
+    if root_key is not None and trust_root.chain is not None:
+        with suppress(CoframeError):  # The file may precede a rotation of the root.
+            key = root_key.find_keys(trust_root.chain).signing_key
+            return SignedRequest.sign(key, trust_root.pool_id, "PUT", MEMBERS_PATH, encode_message([administrator]))
+    return UNSET
 
 
 def _choose_log(backup: Backup, stored: WitnessLog, trust_root: TrustRoot) -> LogSegment | None:
@@ -108,8 +121,13 @@ def _choose_trust_root(backup: Backup, credentials: Credentials, root_key: RootK
 
 
 def build_initial_records(
-    backup: Backup, log: LogSegment | None, administrator: Member, expired_round: int
+    backup: Backup,
+    log: LogSegment | None,
+    administrator: Member,
+    expired_round: int,
+    enrollment: SignedRequest | UnsetType = UNSET,
 ) -> InitialRecords:
+    """``enrollment`` is the root's request to enroll ``administrator``."""
     manifest, report = backup.manifest, backup.read_last_report()
     # Readers see every delta, and without a log nothing shows which of them were revoked after the backup.
     known = (
@@ -140,7 +158,7 @@ def build_initial_records(
         snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
         recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)
     if administrator not in manifest.members:
-        recovery_records |= build_held_record(HeldChange(None, administrator=administrator))
+        recovery_records |= build_held_record(HeldChange(None, administrator=administrator, request=enrollment))
     return InitialRecords(records | {key: value.decode() for key, value in recovery_records.items()})
 
 
@@ -205,9 +223,8 @@ def restore_pool(
     credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
-    initial_records = build_initial_records(
-        backup, _choose_log(backup, stored_log, trust_root), administrator, expired_round
-    )
+    log, enrollment = _choose_log(backup, stored_log, trust_root), _sign_enrollment(administrator, root_key, trust_root)
+    initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))

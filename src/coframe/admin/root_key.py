@@ -9,9 +9,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.concurrency.retries import RetryPolicy, retry_operation
+from coframe.protocol.administration import build_first_anchor
 from coframe.protocol.encoding import Digest, Message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root
+from coframe.protocol.members import Member
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.trust import REGION_PATTERN, PoolOrigin, RegionName, TrustChain
 from coframe.storage.files import lock_file
@@ -117,13 +119,19 @@ async def wait_for_root_key(path: Path) -> AsyncIterator[RootKeyFile]:
 
 
 def found_trust_chain(
-    path: Path, genesis_hash: str, nonces: Sequence[str], node_keys: Mapping[int, PublicKeys], api_authority: str | None
+    path: Path,
+    genesis_hash: str,
+    nonces: Sequence[str],
+    node_keys: Mapping[int, PublicKeys],
+    api_authority: str | None,
+    administrator: Member,
 ) -> TrustChain:
     """Return the first chain of a new pool, which certifies ``node_keys``. Equal arguments give the same chain."""
     with open_root_key(path) as file:
         root = build_first_root(keys := file.get_first_keys())
         origin = PoolOrigin(hash_message(root.message), genesis_hash, tuple(nonces))
         if (chain := file.record.chain) is None or chain.origin != origin:
-            change = KeySetChange(node_keys, dict(enumerate(file.record.regions)), api_authority=api_authority)
+            regions, anchor_hash = dict(enumerate(file.record.regions)), hash_message(build_first_anchor(administrator))
+            change = KeySetChange(node_keys, regions, api_authority=api_authority, anchor_hash=anchor_hash)
             file.save_record(replace(file.record, chain=(chain := build_first_chain(origin, root, keys, change))))
         return chain

@@ -15,8 +15,10 @@ from coframe.client.attempt import Attempt
 from coframe.client.chain_exchange import CHAIN_REPLY_TYPE, verify_node_signature
 from coframe.client.connection import Connection
 from coframe.client.credentials import Credentials
+from coframe.client.request_order import REQUEST_HASH_REQUEST, send_in_order
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
 from coframe.client.uploads import Upload
+from coframe.protocol.administration import MAX_CHANGED_MEMBER_COUNT, ORDERED_PATHS
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
     DeltaReader,
@@ -72,7 +74,13 @@ class PoolClient:
 
     async def request(self, method: str, target: str, reply_type: type[T], message: object = None) -> T:
         """Send ``message`` as JSON to any endpoint and decode the reply. Signatures in it are not verified."""
-        reply: T = await self._send_request(Request(method, target, reply_type, message))
+        reply: T
+        if method != "GET" and target.partition("?")[0] in ORDERED_PATHS:
+            reply = await send_in_order(
+                self._send_request, Request(method, target, reply_type, message), self.trust_root
+            )
+        else:
+            reply = await self._send_request(Request(method, target, reply_type, message))
         return reply
 
     @property
@@ -89,8 +97,9 @@ class PoolClient:
         self.credentials.trust_store.adopt_chain(await self.fetch_trust_chain())
         return self.trust_root
 
-    async def join_pool(self, token: str) -> Member:
-        return await self.request("POST", "/v1/join", Member, JoinRequest(token))
+    async def join_pool(self, token: str, is_key_seed: bool = False) -> Member:
+        request = JoinRequest.sign(token, self.credentials.key.public_key) if is_key_seed else JoinRequest(token)
+        return await self.request("POST", "/v1/join", Member, request)
 
     async def get_member(self) -> Member:
         return await self.request("GET", "/v1/member", Member)
@@ -220,7 +229,15 @@ class PoolClient:
         return await self.request("GET", "/v1/admin/members", list[Member])
 
     async def put_members(self, members: Sequence[Member]) -> None:
-        await self.request("PUT", "/v1/admin/members", object, list(members))
+        for batch in await self.split_members(members):
+            await self.request("PUT", "/v1/admin/members", object, list(batch))
+
+    async def split_members(self, items: Sequence[T]) -> list[Sequence[T]]:
+        """Return ``items`` in parts that one request each may change."""
+        size = MAX_CHANGED_MEMBER_COUNT
+        if len(items) <= size or await self._send_request(REQUEST_HASH_REQUEST) is None:
+            return [items]
+        return [items[start : start + size] for start in range(0, len(items), size)]
 
     async def put_config(self, config: PoolConfig) -> BlobRef:
         return await self._put_record("/v1/admin/config", encode_message(config))

@@ -5,10 +5,10 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Digest, HashedMessage, Message
+from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, derive_bytes, hash_bytes
 from coframe.protocol.members import MemberName, Role
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundResult, Verdict
-from coframe.protocol.signatures import Signed
+from coframe.protocol.signatures import Signature, Signed, SigningKey, verify_message
 
 MAX_WAIT_MS = 25_000  # Below the idle timeout of common proxies.
 MAX_PAGE_SIZE = 1000
@@ -21,10 +21,36 @@ def format_blob_target(blob: BlobRef) -> str:
     return f"/v1/blobs/{blob.kind}/{blob.round_number}/{blob.digest}/{blob.size}"
 
 
+class JoinClaim(HashedMessage, frozen=True):
+    """Signed by the key whose seed is an invitation's token."""
+
+    hash_domain = "JoinClaim"
+
+    public_key: Digest  # The member's.
+    version: Literal[5] = 5
+
+
+def hash_invitation_key(public_key: str) -> str:
+    return derive_bytes("invitation key", bytes.fromhex(public_key)).hex()
+
+
 class JoinRequest(Message, frozen=True):
     """Redeems an invitation for the key that signs the request."""
 
-    token: Digest
+    token: Digest  # The invitation's public key. Without ``signature`` it is the secret itself, which the node learns.
+    signature: Signature | UnsetType = UNSET  # Of a ``JoinClaim``.
+
+    @classmethod
+    def sign(cls, token: str, public_key: str) -> "JoinRequest":
+        key = SigningKey(bytes.fromhex(token))
+        return cls(key.public_key, key.sign_message(JoinClaim(public_key)).signature)
+
+    def verify_invitation(self, public_key: str) -> str:
+        """Return the ``Member.invitation_hash`` of the invitation that ``public_key`` may redeem."""
+        if self.signature is UNSET:
+            return hash_bytes(bytes.fromhex(self.token))
+        verify_message(Signed(JoinClaim(public_key), self.signature), self.token)
+        return hash_invitation_key(self.token)
 
 
 class KeyRotation(HashedMessage, frozen=True):

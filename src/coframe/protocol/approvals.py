@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
 from coframe.protocol.events import describe_member_change, has_new_credentials
 from coframe.protocol.members import READER_ROLES, Member, MemberName, Role
@@ -37,6 +38,7 @@ class Proposal(Message, frozen=True):
     descriptions: tuple[str, ...]  # Of every change in the request.
     members: tuple[MemberChange, ...] = ()
     settings: SettingsChange | None = None
+    request: SignedRequest | None = None  # The proposer's.
 
     @property
     def proposal_id(self) -> str:

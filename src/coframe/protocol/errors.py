@@ -15,6 +15,7 @@ class Reason(StrEnum):
     FORBIDDEN = "forbidden"
     NOT_FOUND = "not_found"
     CONFLICT = "conflict"
+    STALE_POSITION = "stale_position"  # The parameter ``after`` is not the pool's request hash.
     APPROVAL_REQUIRED = "approval_required"  # The request is stored, and applies once another administrator agrees.
     SECRET_WITHHELD = "secret_withheld"  # The end of the skipped round is not final yet.
     INVALID_SIGNATURE = "invalid_signature"

@@ -70,6 +70,7 @@ class KeySetChange:
     api_key_pairs: Mapping[str, str] | None = None
     checkpoint: Checkpoint | UnsetType = UNSET
     is_recovering: bool = False
+    anchor_hash: str | None = None
 
 
 def get_default_region(node_index: int) -> str:
@@ -133,6 +134,7 @@ def _sign_key_set(
     }
     threshold = _compute_region_threshold(previous, nodes)
     checkpoint = change.checkpoint or (previous.checkpoint if previous else UNSET)
+    anchor_hashes = (*((previous and previous.anchor_hashes) or ()), *filter(None, [change.anchor_hash]))
     key_set = KeySet(
         pool=pool_id,
         root_hash=hash_message(root),
@@ -145,6 +147,7 @@ def _sign_key_set(
         recovery_keys=recovery_keys,
         region_threshold=threshold,
         checkpoint=checkpoint if threshold > 1 else UNSET,
+        anchor_hashes=anchor_hashes or UNSET,
     )
     return Signer(root_keys.signing_key).sign_message(key_set)
 

@@ -60,7 +60,7 @@ class Member(Message, frozen=True):
     name: MemberName
     role: Role = Role.SITE
     public_key: Digest | None = None  # None until the invitation is redeemed.
-    invitation_hash: Digest | None = None  # hash_bytes of the 32 bytes of the one-time token.
+    invitation_hash: Digest | None = None  # See ``JoinRequest.verify_invitation``.
     is_revoked: bool = False
     reinstated_round: Count = 0  # A suspension for an offense up to and including this round is lifted.
     version: Literal[1] = 1

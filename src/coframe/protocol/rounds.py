@@ -83,6 +83,13 @@ class RoundRecord(HashedMessage, frozen=True):
     shares_hash: Digest | UnsetType = UNSET  # Version 5. Of the ``SiteShares`` that apply, which no site may read.
     challenge_key: Digest | UnsetType = UNSET  # Version 5. derive_challenge_key
     affiliations: Affiliations | UnsetType = UNSET  # Version 5. Those of the roster; absent from the signed record.
+    anchor_hash: Digest | UnsetType = UNSET  # Version 5, with several regions. Of the authorized members and settings.
+    changes: BlobRef | UnsetType = UNSET  # The ``ChangeProof``, unless the anchor continues the previous one unchanged.
+    previous_report_hash: Digest | UnsetType = UNSET  # With ``anchor_hash``, from round 2 on.
+
+    def list_records(self) -> list[BlobRef]:
+        """Return the messages that this record names."""
+        return [self.config, self.roster, *([] if self.changes is UNSET else [self.changes])]
 
     def get_base_age(self) -> int:
         """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
@@ -252,7 +259,7 @@ class RoundReport(HashedMessage, frozen=True):
 
     def list_shared_blobs(self) -> list[BlobRef]:
         """Return the blobs that this report names directly and that belong to no submission."""
-        return [self.record.config, self.record.roster, *self.list_weight_blobs()]
+        return [*self.record.list_records(), *self.list_weight_blobs()]
 
     def list_submitted_blobs(self) -> list[BlobRef]:
         return [blob for submission in self.submissions for blob in submission.list_blobs()]

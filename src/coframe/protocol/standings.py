@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Standing
-from coframe.protocol.rounds import ReportSummary, Submission, select_accepted
+from coframe.protocol.rounds import Refusal, ReportSummary, RoundRecord, Submission, select_accepted
 
 FIRST_SUSPENSION_ROUNDS = 4
 MAX_SUSPENSION_DOUBLINGS = 14  # 65,536 rounds: about two years.
@@ -22,6 +22,14 @@ VERSION_3_FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)
 
 AbandonmentRule = Callable[[Standing, int], tuple[bool, int]]
 """From a standing and the rounds since its last offense: whether an abandonment is excused, and how many count."""
+
+
+def list_charged_submissions(
+    record: RoundRecord, skip: Refusal | None, submissions: Sequence[Submission]
+) -> Sequence[Submission]:
+    """One node writes the report of an aborted round, so with several regions its verdicts change no standing."""
+    is_aborted = skip is not None and skip.reason is Reason.ROUND_ABORTED
+    return () if is_aborted and record.anchor_hash is not UNSET else submissions
 
 
 def excuse_rare_abandonment(standing: Standing, elapsed_rounds: int) -> tuple[bool, int]:

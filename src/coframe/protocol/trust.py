@@ -86,6 +86,7 @@ class KeySet(HashedMessage, frozen=True):
     recovery_keys: tuple[Digest, ...] = ()
     region_threshold: PositiveCount = 1  # How many regions must sign a message of ``DECISION_DOMAINS``.
     checkpoint: Checkpoint | UnsetType = UNSET  # UNSET at a threshold of 1, and in the key set that raises it.
+    anchor_hashes: tuple[Digest, ...] | UnsetType = UNSET  # Of the members and settings that the root has adopted.
     version: Literal[5] = 5
 
     def get_node_keys(self, node_index: int) -> PublicKeys | None:
@@ -184,6 +185,11 @@ class TrustRoot:
     @property
     def checkpoint(self) -> Checkpoint | None:
         return (self.chain.key_set.message.checkpoint or None) if self.chain else None
+
+    @property
+    def anchor_hashes(self) -> tuple[str, ...]:
+        """Oldest first."""
+        return (self.chain.key_set.message.anchor_hashes or ()) if self.chain else ()
 
     def get_region(self, node_index: int) -> str:
         """Return the empty string for a node that the key set does not list."""

@@ -26,6 +26,7 @@ from coframe.protocol.rounds import (
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.standings import list_charged_submissions
 from coframe.replay.pool_history import PoolHistory, is_round_aborted, is_round_lost
 
 
@@ -181,7 +182,9 @@ def check_succession(
     _check_gate_history(report.get_private_record(), previous, config)
     check_previous_update(record, previous.revision if previous else None)
     standings = get_round_format(record.version).records.update_standings(
-        previous.standings if previous else {}, record.round_number, report.submissions
+        previous.standings if previous else {},
+        record.round_number,
+        list_charged_submissions(record, report.skip, report.submissions),
     )
     for name in sorted(standings.keys() | report.standings.keys()):
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))

@@ -65,7 +65,7 @@ def is_recomputable(submission: Submission) -> bool:
 def list_replayed_blobs(report: RoundReport) -> list[BlobRef]:
     """Return the blobs that ``report`` names and that a replay from all deltas reads."""
     if is_round_aborted(report):
-        return [report.record.config, report.record.roster]
+        return report.record.list_records()
     submissions = filter(is_recomputable, report.submissions)
     submitted = (blob for submission in submissions for blob in submission.list_blobs())
     return [*report.list_shared_blobs(), *report.list_fill_blobs(), *submitted]

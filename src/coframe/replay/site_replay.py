@@ -17,6 +17,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.rounds import Receipt, RoundResult, Submission
+from coframe.protocol.standings import list_charged_submissions
 from coframe.replay.discontinuities import check_discontinuities, is_abandoned
 from coframe.replay.history_checks import (
     check_chain,
@@ -268,7 +269,8 @@ class SiteReplay:
         if self._previous is not None and (previous := self._previous.entry) is not None:
             require_equal("the site's penalty", entry.penalty, previous.next_penalty)
             standings = {self._name: previous.standing} if previous.standing else {}
-            expected = rules.update_standings(standings, result.round_number, [submission], result.summary)
+            charged = list_charged_submissions(extract.record, result.skip, [submission])
+            expected = rules.update_standings(standings, result.round_number, charged, result.summary)
             require_equal("the site's standing", entry.standing, expected.get(self._name))
 
     async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:

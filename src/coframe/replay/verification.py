@@ -16,6 +16,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult, select_accepted
+from coframe.replay.authority import AuthorityChecker
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import check_discontinuities
 from coframe.replay.history_checks import (
@@ -134,6 +135,7 @@ async def replay_history(
             await recomputer.read_cached_blob(blob)
     submission_count = accepted_count = 0
     unchecked: list[str] = []
+    authority = AuthorityChecker(recomputer, history)
     for index, result in enumerate(signed.message for signed in history.results):
         with locate_errors(f"round {result.round_number}"):
             report = await recomputer.read_message(result.report, RoundReport)
@@ -141,6 +143,7 @@ async def replay_history(
                 require_equal("the number of deltas in a lost round", len(report.submissions), 0)
             else:
                 await _check_records(recomputer, history, result, report, previous)
+                unchecked += await authority.check_round(report, previous)
                 unchecked += await _check_omitted_sites(recomputer, report)
                 await check_round(recomputer, report)
         previous = report

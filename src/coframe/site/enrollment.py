@@ -60,7 +60,7 @@ async def join_pool(
 
         async def redeem_invitation(credentials: Credentials) -> Member:
             async with PoolClient(credentials, options) as client:
-                member = await client.join_pool(invitation.token)
+                member = await client.join_pool(invitation.token, bool(invitation.is_key_seed))
                 if check_pool is not None:
                     await check_pool(client)
                 await store_log(client, directory, member.role)

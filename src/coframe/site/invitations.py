@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.config_files import MAX_CONFIG_BYTES, ConfigError, read_text_file
 from coframe.protocol.encoding import Digest, Message, decode_message, encode_message
@@ -24,6 +25,7 @@ class Invitation(Message, frozen=True):
     role: Role
     token: Digest  # Secret. The first key that presents it becomes the member's key.
     version: Literal[1] = 1
+    is_key_seed: Literal[True] | UnsetType = UNSET  # The token signs and is never sent. UNSET before release 0.5.0.
 
 
 def save_invitations(directory: Path, invitations: Mapping[str, Invitation]) -> None:

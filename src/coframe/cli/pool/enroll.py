@@ -17,10 +17,12 @@ from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.invitation_seed import SEED_FILE_NAME, hold_invitation_seed
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.client.transport import PoolClient
+from coframe.protocol.api import hash_invitation_key
 from coframe.protocol.encoding import derive_bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
+from coframe.protocol.signatures import SigningKey
 from coframe.replay.explanation import format_names
 from coframe.site.invitations import Invitation, save_invitations
 
@@ -132,8 +134,8 @@ async def _enroll_entries(
             path = output_directory / _format_file_name(entry.name)
             if (other := invitations.get(path.name)) is not None:
                 raise CoframeError(f"{entry.name!r} and {other.name!r} would share the file {path}; change one name")
-            invitations[path.name] = Invitation(identity, entry.name, role, token.hex())
-            invitation_hash = hash_bytes(token)
+            invitations[path.name] = Invitation(identity, entry.name, role, token.hex(), is_key_seed=True)
+            invitation_hash = hash_invitation_key(SigningKey(token).public_key)
         reinstated_round = previous.reinstated_round if previous else 0
         changes.append(
             Member(
@@ -144,10 +146,10 @@ async def _enroll_entries(
         enrollments.append(Enrollment(entry.name, role, outcome, invitation, shown_organization))
     if invitations:  # The files come first: a member whose token was lost could not join.
         save_invitations(output_directory, invitations)
-    if changes:
-        await put_enrollments(client, {member.name: member for member in existing.values()}, changes)
-    if moves:
-        await change_members(client, "POST", "/v1/admin/organizations", moves)
+    for batch in await client.split_members(changes):
+        await put_enrollments(client, {member.name: member for member in existing.values()}, batch)
+    for pairs in filter(None, await client.split_members(list(moves.items()))):
+        await change_members(client, "POST", "/v1/admin/organizations", dict(pairs))
     return enrollments
 
 

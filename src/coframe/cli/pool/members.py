@@ -38,7 +38,8 @@ def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> 
                 "pass --force"
             )
         config = await client.download_message(settings.config, PoolConfig)
-        await change_members(client, "POST", "/v1/admin/revocations", revoked)
+        for batch in await client.split_members(revoked):
+            await change_members(client, "POST", "/v1/admin/revocations", batch)
         click.echo(f"Revoked: {', '.join(revoked)}")
         revoked_names, quorum = set(revoked), config.rounds.quorum
         count = count_organizations(item for item in members if item.is_active_site and item.name not in revoked_names)
@@ -70,7 +71,8 @@ def reinstate_members(names: Sequence[str], credentials: Path) -> None:
         status = await client.get_round()
         ended_round = status.record.message.round_number - (status.phase != "ended") if status.record else 0
         StartedReinstatement(tuple(reinstated), ended_round).save_record(credentials)
-        await change_members(client, "POST", "/v1/admin/reinstatements", reinstated)
+        for batch in await client.split_members(reinstated):
+            await change_members(client, "POST", "/v1/admin/reinstatements", batch)
         click.echo(f"Reinstated from the next round: {', '.join(reinstated)}")
 
     run_with_log(credentials, put_reinstatements)

@@ -192,6 +192,14 @@ _SETUP_COMMANDS = (
 
 _KEY_COMMANDS = (
     LazyCommand(
+        "adopt",
+        "pool.adopt:adopt_state",
+        "Show the stored members and settings, and sign them with the root key, if no round opens without that.",
+        _CREDENTIALS_OPTION,
+        Option(["--yes", "is_confirmed"], is_flag=True, help="Do not ask for a confirmation."),
+        _ROOT_KEY_OPTION,
+    ),
+    LazyCommand(
         "keys",
         "pool.keys:show_keys",
         "Show the root's fingerprint, and each node's region and key.",

@@ -13,6 +13,7 @@ from coframe.node.api import (
     approval_routes,
     backup_routes,
     chain_routes,
+    change_routes,
     error_report_routes,
     event_routes,
     key_routes,
@@ -47,6 +48,7 @@ from coframe.storage.metadata.write_conditions import require_for_writes
 ROUTES = [
     *submission_routes.ROUTES,
     *chain_routes.ROUTES,
+    *change_routes.ROUTES,
     *approval_routes.ROUTES,
     *backup_routes.ROUTES,
     *event_routes.ROUTES,

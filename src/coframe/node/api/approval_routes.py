@@ -8,12 +8,15 @@ from typing import NoReturn
 from msgspec.structs import asdict, replace
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.change_routes import read_change
 from coframe.node.api.context import ApiContext
 from coframe.node.api.request_ids import apply_request_once
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.recovery.event_records import attribute_approval
+from coframe.node.state.change_records import attach_proposal, get_current_request
 from coframe.node.state.ledger import SETTINGS_KEY
 from coframe.node.state.membership import build_caller_condition
+from coframe.protocol.administration import APPROVALS_PATH
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.approvals import (
     PROPOSAL_LIFETIME_MS,
@@ -46,7 +49,7 @@ def _summarize_changes(descriptions: Sequence[str]) -> str:
 
 
 async def _submit_proposal(context: ApiContext, proposal: Proposal) -> NoReturn:
-    proposal_id = proposal.proposal_id
+    proposal_id, proposal = proposal.proposal_id, replace(proposal, request=get_current_request())
     event = Event(EventKind.APPROVAL_REQUESTED, f"proposed {proposal_id}: {_summarize_changes(proposal.descriptions)}")
     await context.ledger.log.record_events([event], {PROPOSAL_PREFIX + proposal_id: encode_message(proposal)})
     raise RefusalError(
@@ -142,7 +145,13 @@ async def _apply_settings(context: ApiContext, change: SettingsChange) -> None:
     async def describe_change(_: PoolSettings) -> list[Event]:
         return _describe_change(SettingsChange(current, requested, config), previous_config)
 
-    await context.ledger.put_settings(requested, hash_message(current), config=config, review_change=describe_change)
+    await context.ledger.put_settings(
+        requested,
+        hash_message(current),
+        config=config,
+        review_change=describe_change,
+        read_config=context.records.get_config,
+    )
 
 
 async def _read_proposal(call: Call, proposal_id: str) -> tuple[str, bytes, Proposal, Member]:
@@ -170,6 +179,7 @@ async def _apply_proposal(call: Call, caller: Member, proposal_id: str) -> None:
         require_for_writes(build_caller_condition(proposer)),
         attribute_entries(proposer.name),
         attribute_approval(caller.name),
+        attach_proposal(proposal),
     ):
         if proposal.settings is not None:
             await _apply_settings(call.context, proposal.settings)
@@ -184,7 +194,8 @@ async def _discard_proposal(call: Call, proposal_id: str) -> None:
 
 
 async def approve_proposal(call: Call, caller: Member) -> None:
-    await apply_request_once(call, partial(_apply_proposal, call, caller, await call.read_message(str)))
+    async with read_change(call, str) as proposal_id:
+        await apply_request_once(call, partial(_apply_proposal, call, caller, proposal_id))
 
 
 async def reject_proposal(call: Call, _: Member) -> None:
@@ -193,6 +204,6 @@ async def reject_proposal(call: Call, _: Member) -> None:
 
 ROUTES = [
     Route("GET", PROPOSALS_PATH, STATUS_READER_ROLES, list_proposals),
-    Route("POST", "/v1/admin/approvals", ADMINISTRATOR_ROLE, approve_proposal, requires_serving=True),
+    Route("POST", APPROVALS_PATH, ADMINISTRATOR_ROLE, approve_proposal, requires_serving=True),
     Route("POST", "/v1/admin/rejections", ADMINISTRATOR_ROLE, reject_proposal, requires_serving=True),
 ]

@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
@@ -12,12 +13,23 @@ from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
 from coframe.node.api.approval_routes import guard_member_writes, review_settings_change
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.change_routes import read_change
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.request_ids import apply_request_once, derive_request_id
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import HeldChange, hold_change
+from coframe.node.state.change_records import get_current_request
 from coframe.node.state.membership import require_members
 from coframe.node.state.reader_records import build_reader_records
+from coframe.protocol.administration import (
+    JOIN_PATH,
+    MEMBER_KEY_PATH,
+    MEMBERS_PATH,
+    ORGANIZATIONS_PATH,
+    REINSTATEMENTS_PATH,
+    REVOCATIONS_PATH,
+    SETTINGS_PATH,
+)
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.approvals import SettingsChange
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -36,9 +48,11 @@ MAX_UNENROLLED_BODY_SIZE = 2 << 10
 
 
 async def join_pool(call: Call) -> Member:
-    token = (await call.read_message(JoinRequest, MAX_UNENROLLED_BODY_SIZE)).token
-    await call.context.ledger.log.require_serving()  # The invitation may be in a log that is yet to arrive.
-    return await call.context.membership.redeem_invitation(token, call.public_key)
+    async with read_change(call, JoinRequest, MAX_UNENROLLED_BODY_SIZE) as request:
+        await call.context.ledger.log.require_serving()  # The invitation may be in a log that is yet to arrive.
+        return await call.context.membership.redeem_invitation(
+            request.verify_invitation(call.public_key), call.public_key
+        )
 
 
 async def get_time(_call: Call, _: Member) -> int:
@@ -50,12 +64,12 @@ async def get_member(_: Call, member: Member) -> Member:
 
 
 async def rotate_key(call: Call, member: Member) -> Member:
-    signed = await call.read_message(Signed[KeyRotation])
-    rotation = verify_message(signed, signed.message.public_key)
-    if (rotation.pool, rotation.name) != (call.context.runtime.identity.pool_id, member.name):
-        message = f"the rotation names {rotation.name!r} in pool {rotation.pool}, expected {member.name!r} in this pool"
-        raise RefusalError(Reason.FORBIDDEN, message)
-    return await call.context.membership.rotate_key(member, rotation.public_key)
+    async with read_change(call, Signed[KeyRotation], MAX_UNENROLLED_BODY_SIZE) as signed:
+        rotation = verify_message(signed, signed.message.public_key)
+        if (rotation.pool, rotation.name) != (call.context.runtime.identity.pool_id, member.name):
+            message = f"the rotation names {rotation.name!r} in pool {rotation.pool}, expected {member.name!r} here"
+            raise RefusalError(Reason.FORBIDDEN, message)
+        return await call.context.membership.rotate_key(member, rotation.public_key)
 
 
 async def list_members(call: Call, _: Member) -> list[Member]:
@@ -63,8 +77,10 @@ async def list_members(call: Call, _: Member) -> list[Member]:
 
 
 async def put_members(call: Call, caller: Member) -> list[Member]:
-    members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
-    async with guard_member_writes(call, caller) as check_changes:
+    async with (
+        read_change(call, list[Member], MAX_MEMBER_LIST_SIZE) as members,
+        guard_member_writes(call, caller) as check_changes,
+    ):
         previous_hash = call.request.query.get("previous")
         await apply_request_once(
             call, partial(call.context.membership.put_members, members, previous_hash, check_changes)
@@ -78,7 +94,11 @@ def _build_held_records(call: Call, events: list[Event], records: dict[str, byte
 
 
 async def revoke_members(call: Call, caller: Member) -> None:
-    names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
+    async with read_change(call, list[MemberName], MAX_MEMBER_LIST_SIZE) as names:
+        await _revoke_names(call, caller, names)
+
+
+async def _revoke_names(call: Call, caller: Member, names: list[str]) -> None:
     if not (await call.context.ledger.log.refresh()).is_serving:
         members = require_members({member.name: member for member in await call.context.ledger.list_members()}, names)
         changes = [(member, replace(member, is_revoked=True)) for member in members]
@@ -86,21 +106,24 @@ async def revoke_members(call: Call, caller: Member) -> None:
         records = _build_held_records(call, events, build_reader_records(changes, call.context.view.state.round_number))
         # Only a write of the members can ensure that another administrator remains.
         if caller.name not in names and await hold_change(
-            call.context.ledger.log, HeldChange(call.public_key, tuple(names), records=records)
+            call.context.ledger.log,
+            HeldChange(call.public_key, tuple(names), records=records, request=get_current_request() or UNSET),
         ):
             return
     await apply_request_once(call, partial(call.context.membership.revoke_members, names))
 
 
 async def reinstate_members(call: Call, caller: Member) -> None:
-    names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
-    async with guard_member_writes(call, caller) as check_changes:
+    async with (
+        read_change(call, list[MemberName], MAX_MEMBER_LIST_SIZE) as names,
+        guard_member_writes(call, caller) as check_changes,
+    ):
         await apply_request_once(call, partial(call.context.membership.reinstate_members, names, check_changes))
 
 
 async def assign_organizations(call: Call, _: Member) -> None:
-    organizations = await call.read_message(dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE)
-    await apply_request_once(call, partial(call.context.membership.assign_organizations, organizations))
+    async with read_change(call, dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE) as organizations:
+        await apply_request_once(call, partial(call.context.membership.assign_organizations, organizations))
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:
@@ -127,12 +150,18 @@ async def _hold_pause(call: Call, settings: PoolSettings) -> bool:
     if not is_pause or replace(settings, last_round=current.last_round, generation=current.generation) != current:
         return False
     records = _build_held_records(call, describe_settings_change(current, settings), {})
-    change = HeldChange(call.public_key, last_round=settings.last_round, records=records)
+    change = HeldChange(
+        call.public_key, last_round=settings.last_round, records=records, request=get_current_request() or UNSET
+    )
     return await hold_change(call.context.ledger.log, change)
 
 
 async def put_settings(call: Call, caller: Member) -> PoolSettings:
-    settings = await call.read_message(PoolSettings)
+    async with read_change(call, PoolSettings) as settings:
+        return await _store_settings(call, caller, settings)
+
+
+async def _store_settings(call: Call, caller: Member, settings: PoolSettings) -> PoolSettings:
     if await call.context.ledger.is_request_completed(request_id := derive_request_id(call)):
         return settings  # The checks below could refuse it by now.
     if await _hold_pause(call, settings):
@@ -157,7 +186,13 @@ async def put_settings(call: Call, caller: Member) -> PoolSettings:
         return await review_settings_change(call, caller, SettingsChange(current, settings, config), "revert" in query)
 
     await call.context.ledger.put_settings(
-        settings, query.get("previous"), "revert" in query, request_id, config, review_change
+        settings,
+        query.get("previous"),
+        "revert" in query,
+        request_id,
+        config,
+        review_change,
+        call.context.records.get_config,
     )
     return settings
 
@@ -203,18 +238,18 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
             raise RefusalError(Reason.CONFLICT, message)
 
 
-UNENROLLED_KEY_HANDLERS = {"/v1/join": join_pool}
+UNENROLLED_KEY_HANDLERS = {JOIN_PATH: join_pool}
 ROUTES = [
     Route("GET", "/v1/time", ANY_ROLE, get_time),
     Route("GET", "/v1/member", ANY_ROLE, get_member),
-    Route("POST", "/v1/member/key", ANY_ROLE, rotate_key, requires_serving=True),
-    Route("GET", "/v1/admin/members", STATUS_READER_ROLES, list_members),
-    Route("PUT", "/v1/admin/members", ADMINISTRATOR_ROLE, put_members, requires_serving=True),
-    Route("POST", "/v1/admin/revocations", ADMINISTRATOR_ROLE, revoke_members),
-    Route("POST", "/v1/admin/reinstatements", ADMINISTRATOR_ROLE, reinstate_members, requires_serving=True),
-    Route("POST", "/v1/admin/organizations", ADMINISTRATOR_ROLE, assign_organizations, requires_serving=True),
-    Route("GET", "/v1/admin/settings", STATUS_READER_ROLES, get_settings),
-    Route("PUT", "/v1/admin/settings", ADMINISTRATOR_ROLE, put_settings),
+    Route("POST", MEMBER_KEY_PATH, ANY_ROLE, rotate_key, requires_serving=True),
+    Route("GET", MEMBERS_PATH, STATUS_READER_ROLES, list_members),
+    Route("PUT", MEMBERS_PATH, ADMINISTRATOR_ROLE, put_members, requires_serving=True),
+    Route("POST", REVOCATIONS_PATH, ADMINISTRATOR_ROLE, revoke_members),
+    Route("POST", REINSTATEMENTS_PATH, ADMINISTRATOR_ROLE, reinstate_members, requires_serving=True),
+    Route("POST", ORGANIZATIONS_PATH, ADMINISTRATOR_ROLE, assign_organizations, requires_serving=True),
+    Route("GET", SETTINGS_PATH, STATUS_READER_ROLES, get_settings),
+    Route("PUT", SETTINGS_PATH, ADMINISTRATOR_ROLE, put_settings),
     Route("PUT", "/v1/admin/config", ADMINISTRATOR_ROLE, put_config),
     Route("PUT", "/v1/admin/assets", ADMINISTRATOR_ROLE, put_assets),
 ]

@@ -10,7 +10,8 @@ from coframe.protocol.encoding import derive_bytes
 def derive_request_id(call: Call) -> str | None:
     if "request" not in call.request.query:
         return None
-    parts = call.public_key, call.request.raw_path, call.require_body_hash()
+    # A client repeats a request with another ``after``, which it appends.
+    parts = call.public_key, call.request.raw_path.partition("&after=")[0], call.require_body_hash()
     return derive_bytes("request", *(part.encode(errors="replace") for part in parts), length=16).hex()
 
 

@@ -52,7 +52,7 @@ class HistoryChecker:
             await self._check_results(results)
         for message in messages:
             if isinstance(message, RoundRecord):
-                await self._check_record(message)
+                await self.check_record(message)
             elif isinstance(message, LogHead):
                 await self._check_log_head(message)
 
@@ -123,7 +123,7 @@ class HistoryChecker:
             if list(results) != await self._ledger.list_results(first_round, len(results)):
                 raise IntegrityError(f"this node has other results from round {first_round} on")
 
-    async def _check_record(self, record: RoundRecord) -> None:
+    async def check_record(self, record: RoundRecord) -> None:
         state = await self._read_state(lambda state: state.record == record)
         if state.record != record:
             raise UnavailableError(f"this node's newest record is another one, of round {state.round_number}")

@@ -244,7 +244,7 @@ class ChainPlanner:
         return all([await has_blob(self._blobs, blob) for blob in dict.fromkeys(blobs) if blob])
 
     async def _has_round_blobs(self, record: RoundRecord) -> bool:
-        blobs = record.roster, record.config, record.base_weights, record.best_weights, record.previous_update
+        blobs = *record.list_records(), record.base_weights, record.best_weights, record.previous_update
         return await self._has_blobs(*blobs) and await self._has_blobs(
             *(await self._records.get_config(record.config)).list_blobs()
         )

@@ -11,8 +11,11 @@ from coframe.node.recovery.event_records import build_gap_record
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogTail, format_entry_key
 from coframe.node.recovery.mode import InputChanged, Restarted
 from coframe.node.recovery.pool_log import PoolLog
+from coframe.node.state.change_records import build_held_change_records
 from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, advance_settings
+from coframe.protocol.administration import Change
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.members import Member, MemberName
@@ -37,6 +40,7 @@ class HeldChange(Message, frozen=True):
     last_round: Count | None = None  # A pause.
     administrator: Member | None = None  # The one that a restore enrolls.
     records: dict[str, str] | UnsetType = UNSET  # Its events, and its changes of the readers.
+    request: SignedRequest | UnsetType = UNSET  # The administrator's, or in a restore the root's.
 
 
 def build_held_record(change: HeldChange) -> dict[str, bytes]:
@@ -56,14 +60,20 @@ def apply_held_changes(records: Mapping[str, bytes], changes: Iterable[HeldChang
         if change.administrator_key not in (None, *administrator_keys):
             continue
         updated |= {key: value.encode() for key, value in (change.records or {}).items()}
-        if change.administrator is not None:
-            updated[MEMBER_PREFIX + change.administrator.name] = encode_message(change.administrator)
-        for key in members.keys() & {MEMBER_PREFIX + name for name in change.revoked_names}:
-            updated[key] = encode_message(replace(members[key], is_revoked=True))
+        revoked_keys = sorted(members.keys() & {MEMBER_PREFIX + name for name in change.revoked_names})
+        written = [
+            *filter(None, [change.administrator]),
+            *(replace(members[key], is_revoked=True) for key in revoked_keys),
+        ]
+        writes = tuple((old, new) for new in written if (old := members.get(MEMBER_PREFIX + new.name)) != new)
+        updated |= {MEMBER_PREFIX + member.name: encode_message(member) for _, member in writes}
         settings = decode_message(updated[SETTINGS_KEY], PoolSettings)
-        if change.last_round is not None and (settings.last_round is None or settings.last_round > change.last_round):
+        last_round = change.last_round
+        if is_pause := last_round is not None and (settings.last_round is None or settings.last_round > last_round):
             paused = advance_settings(settings, replace(settings, last_round=change.last_round))
             updated[SETTINGS_KEY] = encode_message(paused)
+        if change.request is not UNSET and (writes or is_pause):
+            updated |= build_held_change_records(updated, Change(change.request, writes))
     return updated
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -179,16 +179,19 @@ class PoolLog:
         block_size: int = BLOCK_SIZE,
         revision: Revision | None = None,
         is_allowed_in_recovery: bool = False,
+        build_indexed_records: Callable[[int], Mapping[str, bytes]] = lambda _: {},
     ) -> bool:
         """As ``MetadataStore.transact``, with an entry. ``revision`` is the one that the write publishes.
 
+        ``build_indexed_records`` gets the entry's index, and returns further puts.
         Raises ``RecoveringError`` during a recovery. With ``is_allowed_in_recovery`` it then writes without an entry,
         which suits only records that are not logged.
         """
         async with self._append_lock:
             state = self._state if self._state is not None and self._state.is_serving else await self.refresh()
             while state.is_serving:
-                records = {**puts, **build_event_record(state.tail.index + 1, events)}
+                index = state.tail.index + 1
+                records = {**puts, **build_event_record(index, events), **build_indexed_records(index)}
                 updated, entry_record = self.build_append(state, event, records, block_size, revision)
                 if await self.swap_state(state, updated, records | entry_record, delete_prefixes, expected=expected):
                     return True

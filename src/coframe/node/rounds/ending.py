@@ -11,6 +11,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats import get_round_format
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState, Slot, list_submissions
 from coframe.node.state.records import Records
+from coframe.protocol.administration import CarryoverClaim
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import Message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
@@ -27,6 +28,7 @@ from coframe.protocol.rounds import (
     Verdict,
 )
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
+from coframe.protocol.standings import list_charged_submissions
 from coframe.protocol.trust import TrustRoot
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -54,13 +56,15 @@ class RoundEnding(Message, frozen=True):
 
     def sign(self, signer: Signer) -> "SignedEnding":
         revision = signer.sign_message(self.revision) if self.revision else None
-        return SignedEnding(signer.sign_message(self.result), revision, self.carryover)
+        claim = signer.sign_message(self.carryover.build_claim(self.result.report))
+        return SignedEnding(signer.sign_message(self.result), revision, self.carryover, claim)
 
 
 class SignedEnding(Message, frozen=True):
     result: Signed[RoundResult]
     revision: Signed[Revision] | None
     carryover: RoundCarryover
+    claim: Signed[CarryoverClaim]
 
     @property
     def digest(self) -> str:
@@ -75,6 +79,8 @@ class SignedEnding(Message, frozen=True):
 
     def verify(self, trust_root: TrustRoot, region_count: int) -> None:
         trust_root.verify_message(self.result, region_count)
+        claim = self.carryover.build_claim(self.result.message.report)
+        trust_root.verify_message(replace(self.claim, message=claim), region_count)
         if self.revision is not None:
             trust_root.verify_message(self.revision, region_count)
 
@@ -83,7 +89,10 @@ def merge_endings(endings: Sequence[SignedEnding]) -> SignedEnding:
     """Return the ending of which ``endings`` are copies, with all of their signatures."""
     revisions = [ending.revision for ending in endings if ending.revision is not None]
     result = merge_signatures([ending.result for ending in endings])
-    return SignedEnding(result, merge_signatures(revisions) if revisions else None, endings[0].carryover)
+    carryover = endings[0].carryover
+    claim = merge_signatures([ending.claim for ending in endings])
+    claim = replace(claim, message=carryover.build_claim(result.message.report))
+    return SignedEnding(result, merge_signatures(revisions) if revisions else None, carryover, claim)
 
 
 def build_report(
@@ -112,7 +121,9 @@ def build_report(
         combination.skip,
         combination.metrics,
         best_revision,
-        rules.update_standings(standings, record.round_number, submissions),
+        rules.update_standings(
+            standings, record.round_number, list_charged_submissions(record, combination.skip, submissions)
+        ),
         record.version,
         tuple(item for item in attempts if (item.participant, item.round_number) not in saved),
         review,

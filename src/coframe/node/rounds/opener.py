@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 import structlog
@@ -20,10 +20,12 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, Proposal, RecordBuilder, describe_roster
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
+from coframe.node.state.blocked_openings import describe_unauthorized_state, record_blocked_opening
 from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.administration import UnauthorizedChangeError
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.members import Member
@@ -68,7 +70,11 @@ class Opener:
 
     async def run(self) -> None:
         await run_until_first(
-            self._follow_settings(), self._follow_members(), self._follow_capacity(), self._follow_finality()
+            self._follow_settings(),
+            self._follow_members(),
+            self._follow_capacity(),
+            self._follow_finality(),
+            self._builder.inputs.run(),
         )
 
     async def _follow_settings(self) -> None:
@@ -151,17 +157,29 @@ class Opener:
             return None
         config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
         membership_version = await self._ledger.get_membership_version()
-        roster = await self._builder.build_roster(state, settings, await self._ledger.list_members())
+        try:
+            inputs = await self._builder.inputs.read_inputs(state, settings)
+        except UnauthorizedChangeError as error:
+            if await record_blocked_opening(self._runtime.metadata, state, settings, str(error)):
+                self._report_blocking_cause(describe_unauthorized_state(str(error)), is_error=True)
+            raise
+        roster = await self._builder.build_roster(state, settings, inputs.members)
+        writes: list[Awaitable[object]] = [self._records.store_bytes(inputs.proof)] if inputs.proof else []
         if report is None or report.record.roster != describe_roster(roster):
-            await self._records.store_message(roster)
+            writes.append(self._records.store_message(roster))
+        await asyncio.gather(*writes)
         reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)
         secret = secrets.token_hex(32)
-        record = await self._builder.build_record(state, settings, roster, secret)
-        signed = await self._gather_signatures(Proposal(record, secret))
-        is_revert = settings.revert_to is not None
+        record = await self._builder.build_record(state, inputs, roster, secret)
+        signed = await self._gather_signatures(
+            Proposal(record, secret, inputs.anchor.position if inputs.anchor else "")
+        )
+        is_revert = inputs.settings.revert_to is not None
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         opened = replace(opened, signatures=state.signatures).with_signatures([signed])
-        if not await self._ledger.open_round(state, opened, settings, membership_version):
+        if not await self._ledger.open_round(
+            state, opened, settings, membership_version, inputs.conditions, inputs.puts
+        ):
             return None
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
         self._blocking_cause = None

@@ -1,5 +1,7 @@
 """Ends a sealed round with the result that the checking regions have signed."""
 
+from typing import Any
+
 import structlog
 
 from coframe.concurrency.tasks import run_until_first
@@ -15,6 +17,7 @@ from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.protocol.rounds import Refusal, select_accepted
+from coframe.protocol.signatures import Signed
 
 logger = structlog.get_logger()
 
@@ -37,7 +40,8 @@ class Publisher:
         times = StageTimes()
         signed = await times.measure_stage("agreement_s", self._collect_result(active))
         result, revision = signed.result.message, signed.get_revision()
-        commit = commit_ending(self._ledger, state, signed.remove_signatures(), [signed.result, signed.revision])
+        messages: list[Signed[Any] | None] = [signed.result, signed.revision, signed.claim]
+        commit = commit_ending(self._ledger, state, signed.remove_signatures(), messages)
         if (ended := await times.measure_stage("commit_s", commit)) is not None:
             logger.info(
                 "round_ended",

@@ -1,7 +1,7 @@
 """Builds a round's record from this node's replica: to open the round, or to check another region's proposal."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from aiohttp import web
 from msgspec import UNSET
@@ -12,6 +12,7 @@ from coframe.formats import get_round_format
 from coframe.formats.budget import compute_round_budget
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.history_checker import HistoryChecker
+from coframe.node.rounds.opening_inputs import InputReader, OpeningInputs
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.base_converter import BaseConverter
 from coframe.node.state.ledger import Ledger, RoundState
@@ -34,6 +35,7 @@ PROPOSAL_PATH = "/signatures/opening"
 class Proposal(Message, frozen=True):
     record: RoundRecord
     secret: Digest
+    position: str = ""  # Of the last change that the record includes.
 
 
 def describe_roster(roster: Roster) -> BlobRef:
@@ -48,6 +50,7 @@ class RecordBuilder:
     ) -> None:
         self._runtime, self._ledger, self._view, self._records, self._checker = runtime, ledger, view, records, checker
         self._converter = BaseConverter(runtime)
+        self.inputs = InputReader(runtime, ledger, records, checker)
 
     async def build_roster(self, state: RoundState, settings: PoolSettings, members: Sequence[Member]) -> Roster:
         rules = get_round_format((await self._records.get_config(settings.config)).version).records
@@ -56,7 +59,8 @@ class RecordBuilder:
         data_key = self._runtime.keys.data_key
         return rules.build_roster(public_keys, data_key, build_affiliations(sites, data_key))
 
-    async def build_record(self, state: RoundState, settings: PoolSettings, roster: Roster, secret: str) -> RoundRecord:
+    async def build_record(self, state: RoundState, inputs: OpeningInputs, roster: Roster, secret: str) -> RoundRecord:
+        settings = inputs.settings
         config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
         rules = get_round_format(config.version).records
         history = report.get_next_history() if report else GateHistory()
@@ -88,6 +92,9 @@ class RecordBuilder:
             version=config.version,
             node_urls=self._runtime.identity.node_urls,
             history=replace(history, shares=select_shares(config, history)),
+            anchor_hash=hash_message(inputs.anchor) if inputs.anchor else UNSET,
+            changes=describe_blob(BlobKind.RECORD, 0, inputs.proof) if inputs.proof else UNSET,
+            previous_report_hash=state.result.report.digest if inputs.anchor and state.result else UNSET,
         )
         record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
         is_revert = settings.revert_to is not None
@@ -103,28 +110,14 @@ class RecordBuilder:
         """Sign the proposed record if this node builds the same one from the secret."""
         proposal = decode_message(await request.read(), Proposal)
         proposed, number = proposal.record, proposal.record.round_number
-        state, settings, members = await asyncio.gather(
-            self._view.refresh(), self._ledger.get_settings(), self._ledger.list_members()
-        )
+        state, settings = await asyncio.gather(self._view.refresh(), self._ledger.get_settings())
         await self._ledger.log.require_serving()
         is_paused = settings.last_round is not None and number > settings.last_round
         if (state.phase, state.round_number + 1) != ("ended", number) or is_paused:
             raise UnavailableError(f"round {number} cannot open: round {state.round_number} is {state.phase} or last")
-        if describe_roster(roster := await self.build_roster(state, settings, members)) != proposed.roster:
-            public_keys = (await self._records.get_roster(proposed.roster)).public_keys
-            roster = await self.build_roster(state, settings, await self._undo_rotations(members, public_keys))
-        record = await self.build_record(state, settings, roster, proposal.secret)
+        inputs = await self.inputs.read_inputs(state, settings, proposal.position)
+        roster = await self.build_roster(state, settings, inputs.members)
+        record = await self.build_record(state, inputs, roster, proposal.secret)
         if names := [name for name in record.__struct_fields__ if getattr(record, name) != getattr(proposed, name)]:
             raise IntegrityError(f"this node's record of round {number} differs in {', '.join(names)}")
         return build_reply(self._runtime.keys.signer.sign_message(record))
-
-    async def _undo_rotations(self, members: Sequence[Member], public_keys: Mapping[str, str]) -> list[Member]:
-        """Give a member its earlier key in ``public_keys``. A site that keeps rotating must not block the opening."""
-
-        async def undo_rotation(member: Member) -> Member:
-            if not member.is_active_site or (key := public_keys.get(member.name)) in (None, member.public_key):
-                return member
-            owner = await self._ledger.find_member(key or "")
-            return replace(member, public_key=key) if owner is not None and owner.name == member.name else member
-
-        return [await undo_rotation(member) for member in members]

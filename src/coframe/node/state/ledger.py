@@ -5,7 +5,8 @@ attempt of the same write committed after it timed out. No compared value ever r
 rounds and slots only advance, and settings and members have a generation.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 from msgspec import UNSET, UnsetType, field
@@ -17,9 +18,20 @@ from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.log_state import WITNESSES_KEY
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.archives import POOL_MARKER_KEY
+from coframe.node.state.change_records import (
+    ANCHOR_KEY,
+    AUTHORITY_PREFIX,
+    CARRYOVER_CLAIM_KEY,
+    CHANGE_PREFIX,
+    REQUEST_HASH_KEY,
+    build_change,
+    build_indexed_records,
+)
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
+from coframe.protocol.administration import CarryoverClaim, build_first_anchor
 from coframe.protocol.api import Phase, PoolSettings
+from coframe.protocol.approvals import SettingsChange
 from coframe.protocol.attestations import VerdictDigest
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
@@ -34,7 +46,7 @@ from coframe.protocol.encoding import (
     hash_bytes,
     hash_message,
 )
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.events import Event, EventKind, describe_member_change, describe_own_key_change
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Standing
@@ -50,6 +62,7 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
     Verdict,
+    hash_round_secret,
 )
 from coframe.protocol.signatures import Signature, Signed, attach_signatures, get_signatures
 from coframe.protocol.trust import TrustRoot
@@ -84,6 +97,7 @@ LOGGED_PREFIXES = (
     WITNESSES_KEY,
     POOL_MARKER_KEY,
     READER_CHANGE_PREFIX,
+    AUTHORITY_PREFIX,
 )
 MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 
@@ -141,6 +155,14 @@ class RoundState(Message, frozen=True):
             raise RefusalError(Reason.WRONG_ROUND, "no round has opened yet")
         return self.record
 
+    def check_inputs(self) -> None:
+        """Raise ``IntegrityError`` if a host has replaced what the signed record of the round in progress names."""
+        if self.phase != "ended" and (record := self.require_record()).anchor_hash is not UNSET:
+            report_hash = self.result.report.digest if self.result else UNSET
+            actual = report_hash, hash_message(self.head), hash_round_secret(self.secret or "")
+            if actual != (record.previous_report_hash, record.parent_hash, record.secret_hash):
+                raise IntegrityError(f"round {record.round_number} opened with another report, head or secret")
+
     @property
     def ended_round_number(self) -> int:
         return self.result.round_number if self.result else 0
@@ -164,6 +186,10 @@ class RoundCarryover(Message, frozen=True):
     def from_report(cls, report: RoundReport) -> "RoundCarryover":
         history = replace(report.get_next_history(), shares=UNSET)  # They are large, and name blobs of lost rounds.
         return cls(report.record.round_number, report.standings, history, report.best_revision, report.version)
+
+    def build_claim(self, report: BlobRef | None) -> CarryoverClaim:
+        content_hash = hash_bytes(encode_message((self.standings, self.history)))
+        return CarryoverClaim(self.round_number, report, content_hash, self.best_revision)
 
 
 class Slot(Message, frozen=True):
@@ -277,6 +303,9 @@ class Ledger:
             MEMBER_PREFIX + administrator.name: encode_message(administrator),
             f"{MEMBER_KEY_PREFIX}{administrator.public_key}": administrator.name.encode(),
         }
+        anchor, trust_root = build_first_anchor(administrator), self._keys and self._keys.trust_root
+        if trust_root and trust_root.region_threshold > 1 and hash_message(anchor) in trust_root.anchor_hashes:
+            puts |= {ANCHOR_KEY: encode_message(anchor), REQUEST_HASH_KEY: anchor.request_hash.encode()}
         await self._metadata.transact({STATE_KEY: None}, puts)
         state = await self.get_state()
         await self.log.create_log(state.head.number, has_rounds=state.record is not None)
@@ -307,18 +336,24 @@ class Ledger:
         return {LOGGED_TRUST_VERSION_KEY: logged}
 
     async def open_round(
-        self, previous: RoundState, opened: RoundState, settings: PoolSettings, membership_version: bytes | None
+        self,
+        previous: RoundState,
+        opened: RoundState,
+        settings: PoolSettings,
+        membership_version: bytes | None,
+        conditions: Mapping[str, bytes | None] | None = None,
+        puts: Mapping[str, bytes] | None = None,
     ) -> bool:
         """``membership_version`` must have been read before the members from which the roster was built."""
         expected = {
+            **(conditions or {}),
             STATE_KEY: encode_message(previous),
             SETTINGS_KEY: encode_message(settings),
             MEMBERSHIP_VERSION_KEY: membership_version,
             **await self._require_signatures(opened, opened.require_record()),
         }
-        return await self.log.transact(
-            expected, {STATE_KEY: encode_message(opened)}, event="round_opened", block_size=ROUND_BLOCK_SIZE
-        )
+        puts = {**(puts or {}), STATE_KEY: encode_message(opened)}
+        return await self.log.transact(expected, puts, event="round_opened", block_size=ROUND_BLOCK_SIZE)
 
     async def close_round(self, state: RoundState, abort: Refusal | UnsetType = UNSET) -> RoundState | None:
         """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
@@ -335,11 +370,11 @@ class Ledger:
         result: RoundResult,
         revision: Revision | None,
         carryover: RoundCarryover,
-        signed: Iterable[Signed[Any] | None] = (),
+        signed: Sequence[Signed[Any] | None] = (),
     ) -> RoundState | None:
         """Create the revision, if there is one, record the result and delete the slots, all atomically.
 
-        ``signed`` has ``result`` and ``revision`` with the signatures of the nodes that computed them.
+        ``signed`` has ``result``, ``revision`` and the carryover's claim with the computing nodes' signatures.
         """
         ended = replace(state, phase="ended", head=revision or state.head, result=result).with_signatures(signed)
         expected: dict[str, Message | None] = {STATE_KEY: state}
@@ -348,6 +383,8 @@ class Ledger:
             CARRYOVER_KEY: carryover,
             format_numbered_key(RESULT_PREFIX, result.round_number): result,
         }
+        if claim := next((item for item in signed if item and isinstance(item.message, CarryoverClaim)), None):
+            puts[CARRYOVER_CLAIM_KEY] = claim
         if revision is not None:
             revision_key = format_numbered_key(REVISION_PREFIX, revision.number)
             expected[revision_key], puts[revision_key] = None, revision
@@ -497,6 +534,7 @@ class Ledger:
         request_id: str | None = None,
         config: PoolConfig | None = None,
         review_change: Callable[[PoolSettings], Awaitable[list[Event]]] | None = None,
+        read_config: Callable[[BlobRef], Awaitable[PoolConfig]] | None = None,
     ) -> None:
         """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
 
@@ -507,7 +545,7 @@ class Ledger:
         ``review_change`` gets the settings that the write replaces, and returns its events or raises.
         """
         while True:
-            current = await self.get_settings()
+            current, request_hash = await self.get_settings(), await self._metadata.get(REQUEST_HASH_KEY)
             if await self.is_request_completed(request_id):  # After the read: a later commit fails the comparison.
                 return
             if previous_hash not in (None, current_hash := hash_message(current)):
@@ -515,7 +553,7 @@ class Ledger:
                     return  # An earlier copy of this request committed.
                 message = f"the settings have hash {current_hash}, but the request expects {previous_hash!a}"
                 raise RefusalError(Reason.CONFLICT, message)
-            expected: dict[str, bytes | None] = {SETTINGS_KEY: encode_message(current)}
+            expected: dict[str, bytes | None] = {SETTINGS_KEY: encode_message(current), REQUEST_HASH_KEY: request_hash}
             puts = {SETTINGS_KEY: encode_message(advance_settings(current, settings))}
             if config is not None and settings.config != current.config:
                 puts[CONFIG_PREFIX + settings.config.digest] = encode_message(config)
@@ -526,8 +564,17 @@ class Ledger:
                 expected |= _build_state_conditions(state)
                 puts[REVERT_ROUND_KEY] = b"%d" % state.round_number
             events = await review_change(current) if review_change else []
+            change = None
+            if config is not None and read_config is not None:
+                previous_config = None if current.config == settings.config else await read_config(current.config)
+                change = build_change(request_hash, (), SettingsChange(current, settings, config), previous_config)
             if await self.log.transact(
-                expected, puts, event="settings_changed", events=events, block_size=ROUND_BLOCK_SIZE
+                expected,
+                puts,
+                event="settings_changed",
+                events=events,
+                block_size=ROUND_BLOCK_SIZE,
+                build_indexed_records=partial(build_indexed_records, request_hash, change),
             ):
                 return
 
@@ -544,6 +591,13 @@ class Ledger:
     async def get_key_withdrawal_round(self, name: str) -> int:
         """Return the newest round for which ``is_key_withdrawn`` holds, or 0."""
         return int(await self._metadata.get(KEY_WITHDRAWAL_PREFIX + name) or 0)
+
+    async def get_request_hash(self) -> str | None:
+        """Return None if the pool stores no signed requests."""
+        return (await self._metadata.get(REQUEST_HASH_KEY) or b"").decode() or None
+
+    async def count_stored_changes(self) -> int:
+        return len(await self._metadata.list_keys(CHANGE_PREFIX))
 
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
@@ -568,7 +622,9 @@ class Ledger:
         ``is_rotation`` marks a member's change of its own key, which it can repeat at will. Such a write neither fails
         an opening in progress nor excuses an unanswered audit. ``is_own_key`` marks that or a join.
         """
-        expected: dict[str, bytes | None] = {}
+        request_hash = await self._metadata.get(REQUEST_HASH_KEY)
+        build_records = partial(build_indexed_records, request_hash, build_change(request_hash, changes))
+        expected: dict[str, bytes | None] = {REQUEST_HASH_KEY: request_hash}
         puts: dict[str, bytes] = {}
         keys = [MEMBER_GENERATION_PREFIX + member.name for _, member in changes]
         generations = await self._metadata.get_range(min(keys), max(keys) + "\0") if keys else {}
@@ -594,7 +650,9 @@ class Ledger:
             events = [describe_own_key_change(*change) for change in changes]
         else:
             events = [event for change in changes for event in describe_member_change(*change)]
-        return await self.log.transact(expected, puts, event="members_changed", events=events)
+        return await self.log.transact(
+            expected, puts, event="members_changed", events=events, build_indexed_records=build_records
+        )
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:
         public_keys = list(public_keys)

@@ -10,7 +10,7 @@ from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
 from coframe.protocol.approvals import MemberChange
-from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
+from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import (
     MAX_ORGANIZATION_SITE_COUNT,
@@ -25,6 +25,7 @@ from coframe.storage.metadata.write_conditions import WriteCondition
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
 INVITATION_TIMEOUT_S = 1.0
 MAX_WRITE_COUNT = 5000  # Of one member's record, plus one for each round, for a rotation. Each key is stored for ever.
+MAX_STORED_CHANGE_COUNT = 2000  # For a rotation. A snapshot of the pool log has all of them.
 MAX_SINGLE_READ_COUNT = 16  # For more members, one read of all records is cheaper.
 
 ChangeCheck = Callable[[Sequence[MemberChange]], Awaitable[None]]
@@ -77,9 +78,8 @@ class Membership:
         """Authenticate ``caller`` again by a linearizable read, which needs a quorum."""
         return _require_key(await self._ledger.get_member(caller.name), caller.public_key, admits_revoked=False)
 
-    async def redeem_invitation(self, token: str, public_key: str) -> Member:
+    async def redeem_invitation(self, invitation_hash: str, public_key: str) -> Member:
         """Bind ``public_key`` to the invited member. Repeating the call with the same key is harmless."""
-        invitation_hash = hash_bytes(bytes.fromhex(token))
         invited = self._by_name.get(self._names_by_invitation.get(invitation_hash, ""))
         if invited is None or invited.public_key is not None:
             self._lookup_budget.consume_token("requests with unknown or used invitations")
@@ -108,6 +108,9 @@ class Membership:
                     f"the record of {member.name!r} has changed {write_count} times; the limit for a key rotation is "
                     f"{MAX_WRITE_COUNT} and one more in each round",
                 )
+            if (change_count := await self._ledger.count_stored_changes()) >= MAX_STORED_CHANGE_COUNT:
+                message = f"{change_count} changes wait for the next opening; repeat the rotation in the next round"
+                raise RefusalError(Reason.CONFLICT, message)
             await self._swap_member(member, replace(member, public_key=public_key), is_rotation=True)
 
     async def _swap_member(self, member: Member, updated: Member, is_rotation: bool = False) -> None:

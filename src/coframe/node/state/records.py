@@ -56,7 +56,9 @@ class Records:
         return decode_message(await self._blobs.get(blob), message_type)
 
     async def store_message(self, message: Message, round_number: int = 0) -> BlobRef:
-        data = encode_message(message)
+        return await self.store_bytes(encode_message(message), round_number)
+
+    async def store_bytes(self, data: bytes, round_number: int = 0) -> BlobRef:
         blob = describe_blob(BlobKind.RECORD, round_number, data)
         await self._blobs.put(blob, data)
         return blob
@@ -98,6 +100,7 @@ class Records:
         return await self._ended_rounds.get_result(round_number, read_ended_round)
 
     async def get_latest_report(self, state: RoundState) -> RoundReport | None:
+        state.check_inputs()
         if state.result is None:
             return None
         return (await self.get_ended_round(state, state.result.round_number)).report
