@@ -171,7 +171,7 @@ def run_forgery(monkeypatch, main: Callable[[SimulatedPool], Awaitable]):
         pool.etcd.before_commit = lambda *_: None
         return await main(pool)
 
-    for name in ("check_record", "check_outcome", "_require"):
+    for name in ("check_record", "check_outcome", "report_violation"):
         monkeypatch.setattr(Checker, name, lambda *_: None)
     return run_pool(run_main)
 

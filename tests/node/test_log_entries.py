@@ -21,7 +21,7 @@ from coframe.node.recovery.mode import RepliesCounted
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.recovery.procedure import Recovery, read_awaited_witnesses
 from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
-from coframe.node.recovery.restore import continue_earlier_recovery
+from coframe.node.recovery.restore import build_restore_records, continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
 from coframe.node.settings import build_address
 from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
@@ -44,6 +44,7 @@ from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 SITE = Member("north-dock", public_key="3" * 64)
 POOL_ID = NODE_KEYS.trust_root.pool_id
+NODES = tuple(build_address(f"node-{index}.example", 7400) for index in range(3))
 
 
 @pytest.fixture
@@ -95,7 +96,7 @@ async def run_round(ledger, carryover=None, quorum=1):
 async def resume_pool(store):
     """Make the steps of a recovery whose promises have arrived."""
     ledger = Ledger(store, NODE_KEYS)
-    runtime = SimpleNamespace(metadata=store, keys=NODE_KEYS, blobs=AsyncMock())  # It has every blob.
+    runtime = SimpleNamespace(metadata=store, keys=NODE_KEYS, settings=Mock(nodes=NODES), blobs=AsyncMock())
     records = AsyncMock(read_message=AsyncMock(return_value=Mock(best_revision=0)))
     recovery = Recovery(runtime, ledger, records, ReplyTable(store))
     await recovery.install_log(await ledger.log.refresh())
@@ -199,15 +200,33 @@ async def test_revocation_during_a_recovery_applies_at_once_and_to_the_adopted_l
     assert await replay_log(resumed) == await resumed.log.read_logged_records()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery replays no node set")
 async def test_removal_of_nodes_outlives_a_rollback(create_store, store, ledger):
     old_store = await create_store("old", await store.get_prefix(""))
-    node_set = NodeSet.build_initial(tuple(build_address(f"node-{index}.example", 7400) for index in range(3)))
+    node_set = NodeSet.build_initial(NODES)
     await request_node_set(ledger.log, node_set, node_set.request_target(node_set.nodes[:1]))
     await begin_recovery(old_store)
     await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
     await resume_pool(old_store)
     assert await fetch_node_set(old_store) == await fetch_node_set(store)
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+async def test_logged_removal_yields_to_a_restore_and_to_a_request_during_the_recovery(
+    create_store, store, ledger, is_restore
+):
+    old_store = await create_store("old", await store.get_prefix(""))
+    node_set = NodeSet.build_initial(NODES)
+    await request_node_set(ledger.log, node_set, replace(node_set, generation=7, target=NODES[:1]))
+    await begin_recovery(old_store)
+    if is_restore:
+        await old_store.transact({}, build_restore_records(await read_segment(ledger), 0, []))
+    else:
+        await request_node_set(Ledger(old_store).log, node_set, node_set.request_target(NODES))
+        await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
+    for _ in range(2):  # The second recovery has only the log that the first one wrote.
+        await resume_pool(old_store)
+        assert (await fetch_node_set(old_store) or node_set).target == NODES
+        await begin_recovery(old_store)
 
 
 async def test_adopted_log_replaces_an_abandoned_suffix(create_store, store, ledger):

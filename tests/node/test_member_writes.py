@@ -93,7 +93,7 @@ async def test_each_member_change_except_a_rotation_fails_an_opening_in_progress
 async def test_join_fails_an_opening_in_progress(store, membership):
     await membership.put_members([Member("new", invitation_hash=hash_bytes(bytes(32)))])
     watch = asyncio.create_task(membership.run())
-    store.before_commit = partial(membership.redeem_invitation, bytes(32).hex(), "4" * 64)
+    store.before_commit = partial(membership.redeem_invitation, hash_bytes(bytes(32)), "4" * 64)
     assert not await open_round(store)
     watch.cancel()
 

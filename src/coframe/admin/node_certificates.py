@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
+
 from coframe.admin.key_changes import fetch_key_status, needs_checkpoint, open_root_session, request_node_keys
 from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
@@ -21,9 +23,12 @@ async def require_root_key(client: PoolClient, root_key_path: Path) -> None:
 def _plan_change(status: KeyStatus, regions: Mapping[int, str]) -> KeySetChange | None:
     if status.chain is None:
         return None
+    certified_count = len(status.chain.key_set.message.nodes)
+    if status.is_recovering and not regions:  # Old disks may list nodes whose removal the pool has yet to learn of.
+        status = msgspec.structs.replace(status, node_count=min(status.node_count, certified_count))
     keys = {index: status.offers[index].keys for index in status.list_uncertified_nodes() if index in status.offers}
     has_regions = all(status.get_region(index) == region for index, region in regions.items())
-    if not keys and has_regions and len(status.chain.key_set.message.nodes) == status.node_count:
+    if not keys and has_regions and certified_count == status.node_count:
         return None
     return KeySetChange(keys, regions, node_count=status.node_count)
 
@@ -61,7 +66,7 @@ async def update_node_certificates(
             return
         key_set = session.chain.key_set.message
         _check_change(key_set, change, min_node_count)
-        if added_indices := range(len(key_set.nodes), session.status.node_count):
+        if added_indices := range(len(key_set.nodes), change.node_count or 0):
             # A node that was removed has deleted its key, and generates another only on request.
             await request_node_keys(client, added_indices)
         if regions is None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_changes import fetch_node_status
 from coframe.admin.root_key import get_root_key_path
 from coframe.client.credentials import Credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
@@ -24,6 +25,7 @@ from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_pool
 from coframe.site.evidence import load_evidence
+from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import TIMEOUT_S, wait_until
 from tests.node.cluster.test_recovery import A, B, C
@@ -124,6 +126,26 @@ async def test_a_reissue_after_a_revocation_outlives_a_rollback(pool_path):
         pool.connect_witnesses("ac")
         await pool.wait_for_recovery()
         assert await pool.administrator.list_members() == expected
+
+
+async def test_a_removal_of_nodes_outlives_a_rollback(pool_path):
+    async def list_certified_nodes() -> list[bool]:
+        return [bool(node.keys) for node in (await pool.administrator.fetch_trust_chain()).key_set.message.nodes]
+
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        snapshot_path = await take_snapshot(pool, cluster)
+        await asyncio.to_thread(invoke_command, "pool", "remove-node", pool_path)
+        await pool.wait_for_finality()
+        await pool.sites["a"].witness.synchronize_log()
+        await roll_back_nodes(pool, cluster, snapshot_path)
+        cluster.start()
+        pool.connect_witnesses("a")
+        await run_command(pool_path, "reconcile")
+        assert len((await fetch_node_status(pool.administrator)).node_set.target) == 1
+        assert await list_certified_nodes() == [True]
+        assert (await pool.run_round(2))[0].revision == 2
 
 
 async def test_a_receipt_that_a_snapshot_lacks_is_honored(pool_path):

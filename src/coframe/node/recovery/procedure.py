@@ -39,6 +39,7 @@ from coframe.node.recovery.replies import ReplyTable, WitnessReply
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
 from coframe.node.state.ledger import Ledger, RoundState, advance_settings, format_numbered_key
+from coframe.node.state.node_set import repeat_node_request
 from coframe.node.state.records import Records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.api import PoolSettings
@@ -228,7 +229,7 @@ class Recovery:
             return
         stored = round_state = await self._ledger.get_state()
         settings = previous_settings = await self._ledger.get_settings()
-        puts: dict[str, bytes] = {}
+        puts = await repeat_node_request(self._runtime.metadata, lambda: self._runtime.settings.nodes)
         delete_prefixes, final_revision = [RECOVERY_PREFIX], state.final_revision
         if changes is not None:
             round_state = await self._write_chain(writer, changes, settings)

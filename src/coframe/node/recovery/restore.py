@@ -7,6 +7,7 @@ from coframe.node.recovery.inputs import AWAITED_SITES_KEY, BACKUP_RETENTION_KEY
 from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState, LogTail
 from coframe.node.recovery.mode import AdoptingLog
 from coframe.node.state.ledger import Ledger
+from coframe.node.state.node_set import HELD_NODE_REQUEST_KEY
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import Epoch, LogSegment, choose_next_epoch
@@ -25,6 +26,7 @@ def build_restore_records(log: LogSegment | None, head_revision: int, members: I
     else:
         head, (tail, records) = log.head.message, build_entry_records(log.entries)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
+    records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
     if names := sorted(member.name for member in members if member.role is Role.SITE and not member.is_revoked):
         records[AWAITED_SITES_KEY] = encode_message(names)
     return records | {LOG_STATE_KEY: encode_message(LogState(0, AdoptingLog(epoch), tail, final_index, head_revision))}

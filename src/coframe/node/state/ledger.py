@@ -28,6 +28,7 @@ from coframe.node.state.change_records import (
     build_indexed_records,
 )
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
+from coframe.node.state.node_set import NODE_REQUEST_KEY
 from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
 from coframe.protocol.administration import CarryoverClaim, build_first_anchor
 from coframe.protocol.api import Phase, PoolSettings
@@ -98,6 +99,7 @@ LOGGED_PREFIXES = (
     POOL_MARKER_KEY,
     READER_CHANGE_PREFIX,
     AUTHORITY_PREFIX,
+    NODE_REQUEST_KEY,
 )
 MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 
