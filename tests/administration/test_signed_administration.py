@@ -84,7 +84,7 @@ def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: LivePoo
         with create_pool_recomputer(client, 1) as recomputer:
             history, forged_proof = await fetch_history(client), first.record.changes
             for fields, message in [
-                ({"config": first.record.config}, "the configuration is"),
+                ({"config": first.record.config}, "the configuration: digest"),
                 ({"anchor_hash": first.record.anchor_hash}, "the hash of the anchor"),
                 ({"changes": forged_proof}, "the round of the previous anchor"),
             ]:
