@@ -135,6 +135,18 @@ def test_second_node_checks_the_only_selected_node_of_a_pool_of_one_region(monke
     assert list_named_nodes(world) == [0]
 
 
+def test_slow_nodes_check_the_only_working_node_of_a_pool_of_one_region(monkeypatch):
+    get_fitness = checking_regions.CheckerSelection._get_fitness
+    monkeypatch.setattr(
+        checking_regions.CheckerSelection,
+        "_get_fitness",
+        lambda selection, index, _: get_fitness(selection, index, index == 0),
+    )
+    world = create_world(0, "aaa", [0])
+    assert run_wrong_rounds(world, create_scenario("aaa")) == (None, ROUND_COUNT)
+    assert list_named_nodes(world) == [0]
+
+
 @pytest.mark.parametrize("regions", ["abc", "aabbc"])
 def test_no_sum_leaves_its_region_and_every_node_stores_the_revision(regions):
     world, links, open_reply = create_world(0, regions, []), set(), ControlClient.open_reply

@@ -51,7 +51,7 @@ def update_standings(
     updated = dict(standings)
     for submission in submissions:
         refusal, participant = submission.verdict.refusal, submission.commitment.message.participant
-        if refusal is not None and refusal.reason in (*forgery_reasons, Reason.AUDIT_TIMEOUT):
+        if refusal and refusal.reason in (*forgery_reasons, Reason.AUDIT_TIMEOUT) and not submission.is_unconfirmed:
             standing, is_abandoned = standings.get(participant, Standing()), refusal.reason == Reason.AUDIT_TIMEOUT
             updated[participant] = _record_offense(standing, round_number, is_abandoned, excuse_abandonment)
     return updated
@@ -72,7 +72,8 @@ def update_standings_with_timeouts(
     if 2 * accepted_count < saved_count:  # Nothing shows that the nodes could complete the audits.
         return updated
     for submission in submissions:
-        if (refusal := submission.verdict.refusal) is not None and refusal.reason == Reason.ROUND_TIMEOUT:
+        refusal = submission.verdict.refusal
+        if refusal is not None and refusal.reason == Reason.ROUND_TIMEOUT and not submission.is_unconfirmed:
             standing = standings.get(submission.participant, Standing())
             updated[submission.participant] = _record_round_timeout(standing, round_number)
     return updated

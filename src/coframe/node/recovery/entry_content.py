@@ -12,8 +12,9 @@ from coframe.storage.clock import get_unix_time_ms
 
 # An entry is padded to a block size that depends only on what every site knows. Any change of one member fits this
 # block, so an enrollment, a join, a key rotation and a revocation look alike.
-BLOCK_SIZE = 2048
-ROUND_BLOCK_SIZE = 4096  # Of an entry that ends a round, plus the next constant for each site.
+BLOCK_SIZE = 2560
+SIGNED_CHANGE_BLOCK_SIZE = 4096  # Replaces it in a pool that stores the request with each change.
+ROUND_BLOCK_SIZE = 5120  # Of an entry that ends a round, plus the next constant for each site.
 STANDING_BYTES_PER_SITE = 16
 SNAPSHOT_BYTES_PER_RECORD = 256  # About twice what a member needs.
 SNAPSHOT_RECORD_STEP = 16  # The record count is rounded up to a multiple of this.

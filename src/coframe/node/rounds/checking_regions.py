@@ -112,6 +112,15 @@ class CheckerSelection:
         """If one region's result suffices, all nodes share the work as if they were in one region."""
         return self._keys.trust_root.get_region(node_index) if self.region_count > 1 else ""
 
+    def list_verifying_nodes(self) -> tuple[int, ...]:
+        """In a pool of one region, return the fittest nodes. The slow ones join a node that would be alone."""
+        if len(nodes := self.fittest_regions.get("", ())) != 1:
+            return nodes
+        available = self._peers.get_available_nodes()
+        return tuple(
+            sorted({*nodes, *(index for index in available if self._get_fitness(index, False) != Fitness.WRONG)})
+        )
+
     def list_evaluators(self, slot: Slot) -> list[int]:
         """Return the slot's node in each checking region."""
         return [select_evaluator(slot, nodes) for nodes in self.regions.values()]

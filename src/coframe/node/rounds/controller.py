@@ -16,13 +16,13 @@ from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
-from coframe.node.state.ledger import Ledger, RoundState, Slot
-from coframe.node.state.records import Records
+from coframe.node.rounds.timeouts import TimeoutRecorder
+from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.releases import RELEASE
-from coframe.protocol.rounds import Refusal, Verdict
+from coframe.protocol.rounds import Refusal
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPGRADE_ABORT = Refusal(Reason.ROUND_ABORTED, f"the nodes were upgraded to release {RELEASE} during this round")
@@ -35,20 +35,20 @@ class Controller:
         self,
         ledger: Ledger,
         view: RoundView,
-        records: Records,
         peers: Peers,
         follower: RoundFollower,
         opener: Opener,
         publisher: Publisher,
+        timeouts: TimeoutRecorder,
         wakeups: Notifier,
     ) -> None:
         self._ledger = ledger
         self._view = view
-        self._records = records
         self._peers = peers
         self._follower = follower
         self._opener = opener
         self._publisher = publisher
+        self._timeouts = timeouts
         self._wakeups = wakeups
         self._due_since: dict[str, float] = {}
 
@@ -86,7 +86,7 @@ class Controller:
         table, now = active.table, active.clock.get_time()
         timed_out = active.timer.list_timed_out(now)
         if self._should_attempt("timeout", bool(timed_out)):
-            await asyncio.gather(*(self._record_timeout(active, slot, refusal) for slot, refusal in timed_out))
+            await self._timeouts.record_timeouts(active, timed_out)
         if state.phase == "open":
             if self._should_attempt("close", table.is_complete or now >= active.timer.get_closing_time(now)):
                 if closed := await self._ledger.close_round(state):
@@ -107,14 +107,6 @@ class Controller:
                 await self._adopt_state(await self._publisher.end_round(state, active))
             finally:
                 self._peers.is_publishing = False
-
-    async def _record_timeout(self, active: ActiveRound, slot: Slot, refusal: Refusal) -> None:
-        verdict = Verdict(refusal)
-        if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
-            message = "an administrator revoked or replaced the site's key before it had answered every challenge"
-            verdict = Verdict(Refusal(Reason.KEY_WITHDRAWN, message))
-        await self._records.store_inline_answers(slot.answers)
-        await active.table.record_verdict(slot, verdict)
 
     async def _adopt_state(self, written: RoundState | None) -> None:
         if written is not None:

@@ -157,7 +157,7 @@ class ResultDirector:
         """In a pool of one region, only a node that has returned can check a single node, or decide between two."""
         nodes = self._checkers.ranked_regions.get(region, ())
         if self._threshold == 1 and (len(nodes) == 1 or attempt_number >= FULL_ATTEMPT_COUNT):
-            return self._checkers.fittest_regions.get(region, ())
+            return self._checkers.list_verifying_nodes()
         return nodes
 
     def _is_deadlocked(self) -> bool:

@@ -23,6 +23,7 @@ from coframe.node.rounds.ending import Combination, RoundEnding, SignedEnding, b
 from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, Plan, Reducer, compute_twice
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
+from coframe.node.rounds.timeouts import mark_unconfirmed_timeouts
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, Slot
 from coframe.node.state.records import Records
@@ -130,6 +131,8 @@ class ResultBuilder:
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
         active, state, submissions, accepted = sealed
+        if active.record.anchor_hash:
+            submissions = mark_unconfirmed_timeouts(self._runtime.keys.trust_root, active.table.slots, submissions)
         context, gates = active.accumulator.context, active.config.gates
         store = _RoundBlobs(self._runtime.blobs, active.record)
         rules = get_round_format(active.record.version).combining

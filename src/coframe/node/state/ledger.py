@@ -13,7 +13,12 @@ from msgspec import UNSET, UnsetType, field
 from msgspec.structs import replace
 
 from coframe.node.keys.node_keys import NodeKeys
-from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE, compute_round_block_size
+from coframe.node.recovery.entry_content import (
+    BLOCK_SIZE,
+    ROUND_BLOCK_SIZE,
+    SIGNED_CHANGE_BLOCK_SIZE,
+    compute_round_block_size,
+)
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.log_state import WITNESSES_KEY
 from coframe.node.recovery.pool_log import PoolLog
@@ -653,7 +658,12 @@ class Ledger:
         else:
             events = [event for change in changes for event in describe_member_change(*change)]
         return await self.log.transact(
-            expected, puts, event="members_changed", events=events, build_indexed_records=build_records
+            expected,
+            puts,
+            event="members_changed",
+            events=events,
+            block_size=SIGNED_CHANGE_BLOCK_SIZE if request_hash else BLOCK_SIZE,
+            build_indexed_records=build_records,
         )
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:

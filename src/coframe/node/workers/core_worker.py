@@ -42,6 +42,7 @@ from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
 from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH
+from coframe.node.rounds.timeouts import TIMEOUTS_PATH, TimeoutRecorder
 from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
@@ -89,8 +90,9 @@ class CoreWorker:
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
         self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
         publisher = Publisher(ledger, records, runtime.keys, control, self.peers, checkers)
+        timeouts = TimeoutRecorder(runtime.keys, control, ledger, records, self.peers, self._follower)
         self._controller = Controller(
-            ledger, view, records, self.peers, self._follower, self._opener, publisher, wakeups
+            ledger, view, self.peers, self._follower, self._opener, publisher, timeouts, wakeups
         )
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
@@ -99,6 +101,7 @@ class CoreWorker:
             RESULT_PATH: self._builder.handle_result,
             COPY_PATH: ResultCopier(runtime.blobs, self._follower).handle_copy,
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),
+            TIMEOUTS_PATH: timeouts.handle_request,
             PROPOSAL_PATH: record_builder.handle_proposal,
             HEARTBEAT_PATH: self._handle_heartbeat,
             WORKER_REPORT_PATH: self._handle_worker_report,

@@ -1,0 +1,130 @@
+"""Records the audits that have timed out. With several regions, only a timeout that two have observed is an offense."""
+
+import asyncio
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+
+from aiohttp import web
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
+
+from coframe.concurrency.tasks import start_task
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.node.control import ControlClient
+from coframe.node.http_buffers import build_reply
+from coframe.node.keys.cosigning import list_cosigners, merge_regions
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.rounds.active_round import ActiveRound, RoundFollower
+from coframe.node.rounds.cross_check import compute_verdict_digest
+from coframe.node.rounds.peers import Peers
+from coframe.node.state.ledger import Ledger, Slot
+from coframe.node.state.records import Records
+from coframe.protocol.attestations import VerdictDigest
+from coframe.protocol.encoding import Count, Message, decode_message
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.rounds import Refusal, Submission, Verdict
+from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TrustRoot
+
+TIMEOUTS_PATH = "/timeouts"
+TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
+KEY_WITHDRAWN = Refusal(
+    Reason.KEY_WITHDRAWN, "an administrator revoked or replaced the site's key before it had answered every challenge"
+)
+
+Confirmation = tuple[Refusal, Signed[VerdictDigest]]
+
+
+class TimeoutRequest(Message, frozen=True):
+    round_number: Count
+    refusals: dict[str, Refusal]  # By participant.
+
+
+def mark_unconfirmed_timeouts(
+    trust_root: TrustRoot, slots: Mapping[str, Slot], submissions: Iterable[Submission]
+) -> list[Submission]:
+    def is_confirmed(slot: Slot, verdict: Verdict) -> bool:
+        if verdict.refusal is None or verdict.refusal.reason not in TIMEOUT_REASONS:
+            return True
+        with suppress(RefusalError):
+            attestation = slot.attestation and trust_root.verify_stored_message(slot.attestation, 2)
+            return attestation == compute_verdict_digest(slot, verdict)
+        return False
+
+    return [
+        item if is_confirmed(slots[item.participant], item.verdict) else replace(item, is_unconfirmed=True)
+        for item in submissions
+    ]
+
+
+class TimeoutRecorder:
+    def __init__(
+        self,
+        keys: NodeKeys,
+        control: ControlClient,
+        ledger: Ledger,
+        records: Records,
+        peers: Peers,
+        follower: RoundFollower,
+    ) -> None:
+        self._keys, self._control, self._ledger, self._peers, self._follower = keys, control, ledger, peers, follower
+        self._records = records
+
+    async def record_timeouts(self, active: ActiveRound, timed_out: Sequence[tuple[Slot, Refusal]]) -> None:
+        """A timeout that no other region confirms waits for the next call, until shortly after the audits' cutoff."""
+        is_overdue = active.clock.get_time() >= active.timer.budget.audit_cutoff_ms / 1000 + FAILURE_TIMEOUT_S
+        is_checked = self._keys.trust_root.region_threshold > 1
+        confirmations = await self._request_confirmations(active, timed_out) if is_checked else {}
+
+        async def record_timeout(slot: Slot, refusal: Refusal) -> None:
+            attestation: Signed[VerdictDigest] | UnsetType = UNSET
+            if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
+                refusal = KEY_WITHDRAWN
+            elif slot.participant in confirmations:
+                refusal, attestation = confirmations[slot.participant]
+            elif is_checked and not is_overdue:
+                return
+            await self._records.store_inline_answers(slot.answers)
+            await active.table.record_verdict(slot, Verdict(refusal), attestation)
+
+        await asyncio.gather(*(record_timeout(slot, refusal) for slot, refusal in timed_out))
+
+    async def _request_confirmations(
+        self, active: ActiveRound, timed_out: Sequence[tuple[Slot, Refusal]]
+    ) -> dict[str, Confirmation]:
+        trust_root, confirmations = self._keys.trust_root, dict[str, Confirmation]()
+        request = TimeoutRequest(active.record.round_number, {slot.participant: item for slot, item in timed_out})
+
+        async def request_confirmations(node_index: int) -> None:
+            reply = await self._control.call(node_index, TIMEOUTS_PATH, dict[str, Confirmation], request)
+            for slot, requested in timed_out:
+                refusal, signed = reply.get(slot.participant, (requested, None))
+                if signed is not None and (refusal == requested or refusal.reason is Reason.ROUND_TIMEOUT):
+                    own = self._keys.signer.sign_message(compute_verdict_digest(slot, Verdict(refusal)))
+                    with suppress(RefusalError):  # The other node has seen another number of answers.
+                        confirmations.setdefault(slot.participant, (refusal, merge_regions(trust_root, [own, signed])))
+
+        cosigners = list_cosigners(trust_root, self._peers.node_index, self._peers.get_available_nodes())
+        tasks = [start_task(request_confirmations(node_index)) for node_index in cosigners]
+        try:
+            with suppress(TimeoutError):
+                for task in asyncio.as_completed(tasks, timeout=FAILURE_TIMEOUT_S / 2):
+                    with suppress(CoframeError):
+                        await task
+                    if len(confirmations) == len(timed_out):
+                        break
+        finally:
+            for running in tasks:
+                running.cancel()
+        return confirmations
+
+    async def handle_request(self, request: web.Request) -> web.Response:
+        """Sign each timeout that this node's own timer has. ``round_timeout``, the milder one, wins."""
+        message, confirmations = decode_message(await request.read(), TimeoutRequest), dict[str, Confirmation]()
+        if (active := self._follower.active) is not None and active.record.round_number == message.round_number:
+            for slot, own in active.timer.list_timed_out(active.clock.get_time()):
+                if (requested := message.refusals.get(slot.participant)) and requested.reason in TIMEOUT_REASONS:
+                    refusal = requested if requested.reason in (own.reason, Reason.ROUND_TIMEOUT) else own
+                    digest = compute_verdict_digest(slot, Verdict(refusal))
+                    confirmations[slot.participant] = refusal, self._keys.signer.sign_message(digest)
+        return build_reply(confirmations)
