@@ -262,7 +262,11 @@ class PoolLog:
         return drop_superseded_changes(self._witnesses[1], state.final_index)
 
     async def _fetch_entries(self, first_index: int, tail: LogTail) -> list[LogEntry]:
-        values = await self._metadata.get_range(format_entry_key(first_index), format_entry_key(tail.index + 1))
+        """An entry's key has its hash, so any replica that has the newest one serves, without a round trip."""
+        start_key, end_key = format_entry_key(first_index), format_entry_key(tail.index + 1)
+        values = await self._metadata.get_local_range((start_key.encode(), end_key.encode()))
+        if format_entry_key(tail.index, tail.entry_hash) not in values:
+            values = await self._metadata.get_range(start_key, end_key)
         entries, entry_hash = [], tail.entry_hash
         for index in range(tail.index, max(first_index, 1) - 1, -1):
             if (value := values.get(format_entry_key(index, entry_hash))) is None:

@@ -72,7 +72,7 @@ from coframe.protocol.rounds import (
 )
 from coframe.protocol.signatures import Signature, Signed, attach_signatures, get_signatures
 from coframe.protocol.trust import TrustRoot
-from coframe.storage.metadata import MetadataStore, ValuePrefix
+from coframe.storage.metadata import MetadataStore, ValuePrefix, compute_prefix_range
 
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
@@ -453,9 +453,18 @@ class Ledger:
     async def list_attempts(self, report_round: int | None = None) -> list[RefusedAttempt]:
         """Return the attempts that wait for the report of ``report_round``, or with None for any report."""
         prefix = ATTEMPT_PREFIX if report_round is None else format_numbered_key(ATTEMPT_PREFIX, report_round)
-        values = await self._metadata.get_prefix(prefix)
+        if report_round is not None and await self._is_locally_closed(report_round):
+            values = await self._metadata.get_local_range(compute_prefix_range(prefix))
+        else:
+            values = await self._metadata.get_prefix(prefix)
         attempts = [decode_message(value, RefusedAttempt) for value in values.values()]
         return sorted(attempts, key=lambda attempt: (attempt.participant, attempt.round_number))
+
+    async def _is_locally_closed(self, round_number: int) -> bool:
+        """A replica that has the round's close has all of its attempts."""
+        value = await self._metadata.get_local(STATE_KEY)
+        state = None if value is None else decode_message(value, RoundState)
+        return state is not None and (state.round_number, state.phase) == (round_number, "closed")
 
     # Slots.
 
