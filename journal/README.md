@@ -13,7 +13,7 @@ current workloads.
 | Bugs | [Every bug of 0.3.0, with its outcome and its entry](bugs/README.md), [attempts at other combining rules](combining-attempts.md), [those of format 4](version4-combining.md), [attempts at better detection](detection-attempts.md), [the storage campaigns](storage-campaigns.md), [killed commands](killed-commands.md), [the reports' scripts, run again](case-scripts.md) |
 | Recovery | [One log and one procedure](pool-log.md), [its quorums](witness-quorums.md), [rollbacks in the simulator](recovery-simulation.md), [what it cannot repair](recovery-limits.md), [founding a pool](pool-founding.md), [a restart beside an absent node](restart-beside-absent-node.md), [four local faults](silent-workers-and-damaged-records.md) |
 | Shared control | [Organizations](organizations.md), [events, readers and approvals](accountability.md) |
-| Keys | [A root key and node keys](trust-chain.md), [two regions' signatures](two-region-signatures.md) |
+| Keys | [A root key and node keys](trust-chain.md), [two regions' signatures](two-region-signatures.md), [signed administration](signed-administration.md) |
 | Regions | [Two verdicts for each delta](two-region-verdicts.md), [an evaluation's floor](evaluation-floor.md), [emulating links](link-emulation.md), [one failure detector](failure-detector.md), [congestion control](congestion-control.md), [a region's loss](region-loss.md), [placement](regional-placement.md), [a delta's round trips](delta-round-trips.md), [admission](admission.md), [a review](two-region-review.md), [400 sites across three regions](headline.md) |
 | Transfers | [Resuming on any node](resumable-transfers.md), [catching up through the updates](update-chain.md), [libraries or our own transports](library-transports.md), [`NO_PROXY`](no-proxy.md) |
 | A site's inputs | [Readers that do not guess](log-assumptions.md), [the manifest](site-manifest.md), [the evaluation's sample](evaluation-sample.md) |

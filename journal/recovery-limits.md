@@ -23,6 +23,14 @@ so the pool stays read-only and says so. The administrator starts it from other 
 If a rollback then reopened the round, that site could search offline for a forgery that passes. The secret is now withheld until the round's end is final. The outcome itself still does not wait.
 My first version required the whole log to be final and answered `unavailable`, so a site's `replay` failed whenever too few sites ran. The nodes now find the entry of that round's end, and the replay lists a withheld round as unchecked.
 
+**A rollback undid `remove-node`,** and `pool reconcile` then certified the removed nodes' keys again. The log now has the request, and the recovery repeats it if the disks have a lower generation. Two obstacles had kept this open:
+
+- `reconcile` must certify nodes before they can read the log. It now adds no node to the key set while the pool recovers, so the threshold that the removal lowered stays, and the root need not sign again.
+- A restore starts at generation 0, where an old removal would shrink it. My first plan was a lineage in the request, derived from the peer token. A held record is simpler, and also covers a request during a recovery: it replaces the logged one.
+
+The repeated request takes the logged generation. With the next free one, a later request could get a lower generation than disks from before the rollback have.
+If the old disks are in the middle of another change, no safe steps may lead to the target. The nodes then log `node_change_lost`.
+
 ## Inherent
 
 In each row, every participant that is online observes the same in both situations, and the ordinary one must not need the root key.
@@ -34,9 +42,3 @@ In each row, every participant that is online observes the same in both situatio
 | A forger whose slot is lost draws again | A site that commits for the first time after a restart | A final log entry for each commitment, which is traffic quadratic in the sites, or the open round at each restart. New challenges for each epoch would make honest sites answer twice, which leaks their data. |
 | A site with a stolen disk forges a header of 0.4.0 | An upgrade from a stale disk | The revisions that only sites hold. The earlier release had one key, on every disk. |
 | A second node of three crashes before the first one's voter is removed, and the pool waits | The second node was rolled back, and only the first has a receipt | Resuming would lose reports and receipts that waiting keeps. [The options](restart-beside-absent-node.md) |
-
-## Open
-
-**A rollback undoes `remove-node`.** The log has the event, and no node set. Replaying the request is one conditional write, and I did not build it, for two reasons.
-`pool reconcile` certifies the returned nodes' keys, and a pool that then shrinks to one region opens no round until the root key has signed again. So the removal would have to run inside that command.
-And a restore starts the node set at generation 0, so an old removal could shrink a pool that was restored with more nodes on purpose. Nothing is lost meanwhile: the pool runs on the nodes that its operator started.

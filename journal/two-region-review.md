@@ -28,10 +28,18 @@ These are arguments from the code. No new test ran.
 - **The standby's imported sum.** Its source is never the region that knows the checksum's key. The accumulator compares each imported delta with its verified verdict, and subtracts the others at the seal.
 - **Events and readers.** Only administrators and auditors read events. The reader history names no site. A reader cannot reach a delta under another round's number, since pieces and working copies are stored by round.
 
-## Suspected, and not confirmed
+## Suspected, and tested later
 
-- The signatures now use some of the padding that hides a round's offenders. In the simulator, the entry that ends a round compresses to 1,404 bytes with one node, 2,004 with 2 + 2 + 1 and 2,216 with 3 + 3 + 1, of at least 4,096.
-  I expected an overflow, and found none. The test of that size has no signatures.
-- A name, an organization, an actor and an approver of 128 random characters each might exceed a member entry's 2,048 bytes.
-- In a pool of one region whose other nodes are down or named as wrong, a plan can have one node, whose result then counts alone.
-- A site that changes its key between two pipelined copies of one commitment might get `late` from a node whose replica lags, since the slots then differ in the signature.
+| Suspicion | Result | Fix | Test |
+|---|---|---|---|
+| Signatures use the padding that hides a round's offenders | **Real.** The simulator's entries had 2,216 bytes at most. With 7 signers, long addresses and the signed carryover, one has 3,953 without offenders and 4,215 with 6, in a block of 4,192. | The block has 5,120 bytes before the sites' part | `test_entry_padding.py` |
+| Four long names exceed a member entry's 2,048 bytes | **Real:** 2,448 for an approved reissue, and 3,550 with its signed requests | 2,560, and 4,096 in a pool that stores requests. 4,096 everywhere would double what 4,000 joins send to each site. | The same |
+| In a pool of one region, one node's result can count alone | **Real** if the others are slow: a wrong sum was published. | Slow nodes join a plan of one node. Nodes that were named as wrong stay out, since the pool then tolerates no second fault anyway. | `test_wrong_sums.py::test_slow_nodes_check...` |
+| A key change between two pipelined copies gives `late` | **Refuted.** The roster fixes the key, so the second copy is refused before a pin starts. | | `test_pipelined_pins.py::test_copy_of_a_commitment...` |
+| One observer decides a timeout | **Real.** A region with a wrong timer suspended an honest site in two rounds. | Below | `test_wrong_timeouts.py` |
+
+Timeouts had three options. Treating one like a computed verdict would have reused the attestations, but an attestation asks its recipient to evaluate, and a differing one names a node as wrong; two honest timers differ all the time.
+Waiting for a second signature without a limit lets one node stop the round, since a verdict that it has written is final. So the recorder asks the other regions' timers, and a timeout without their signature leaves the delta out and gives no offense.
+The cost is one round trip for each batch of timeouts, and the later of two timers in place of the earliest of all.
+
+A host that means harm can still get a site suspended that sends its answers to it: it can acknowledge an answer and drop it, or store other bytes. The site signs each answer's hash in its request, but the slot does not keep that signature.

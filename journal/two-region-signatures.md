@@ -70,7 +70,7 @@ The source grew by about 650 lines for the signatures, and 120 for the offers.
 ## What remains
 
 - **A host that writes to etcd has an administrator's powers.** The other regions check against their replicas, which have its members and settings. Closing this needs settings and members that administrators sign,
-  anchored in the root and safe against a replay of earlier ones. Recoveries and restores change both without an administrator, so it was not attempted.
+  anchored in the root and safe against a replay of earlier ones. That came [later](signed-administration.md), as did a check of the next item.
 - The reports of aborted and lost rounds are written by one node.
 - A discontinuity vouches for the head that one node reports.
 - Between an upgrade and the first new revision, the shared key can still extend the chain.

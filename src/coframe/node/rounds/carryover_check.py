@@ -54,7 +54,7 @@ async def check_carryover(
     actual = RoundCarryover.from_report(report).build_claim(None)
     if not (has_best := actual.best_revision == claim.best_revision):
         try:
-            await runtime.blobs.get_local_path((await records.get_revision(state, claim.best_revision)).weights)
+            await runtime.blobs.get((await records.get_revision(state, claim.best_revision)).weights)
             # A recovery that could not reach the weights has chosen a later revision.
             has_best = actual.best_revision > claim.best_revision and not report.get_next_history().reverts_to_best
         except RefusalError:  # A recovery replaces a best revision whose weights are lost.

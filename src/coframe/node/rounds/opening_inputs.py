@@ -150,7 +150,7 @@ class InputReader:
         revision = await self._records.get_revision(state, number)
         while stored.revert_to is not None and revision.number > stored.revert_to:
             with suppress(RefusalError):
-                await self._runtime.blobs.get_local_path(revision.weights)
+                await self._runtime.blobs.get(revision.weights)
                 break
             await self._checker.check_revisions([revision])
             revision = await self._records.get_revision(state, revision.base_revision)
