@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import encode_assets
 from coframe.audit.bounds import compute_column_bound
+from coframe.audit.challenge import count_scattered_cells
 from coframe.audit.coverage import check_audit_coverage
 from coframe.audit.disclosure import check_disclosure_limits
 from coframe.audit.sizes import compute_audit_bounds
@@ -35,6 +36,15 @@ def test_false_units_are_refused_as_often_as_on_the_full_preset(width: int, fals
     policy = create_open_config(replace(WIDE_MODEL, hidden_width=width), Recipe()).audit
     expected = compute_column_bound(AuditPolicy(), false_unit_count / 3072)
     assert expected * 0.995 <= compute_column_bound(policy, false_unit_count / width) <= expected * 1.02
+
+
+def test_the_large_preset_checks_its_units_and_its_largest_layers_as_often_as_the_full_preset() -> None:
+    full, large = MODEL_PRESETS["full"], MODEL_PRESETS["large"]
+    policy = create_open_config(large, Recipe()).audit
+    assert compute_column_bound(policy, 1 / 7552) >= compute_column_bound(AuditPolicy(), 1 / 3072)
+    assert max(count_scattered_cells(large, policy)) >= max(count_scattered_cells(full, AuditPolicy()))
+    # The first layer's histories are the ones that depend most on the frames.
+    assert count_scattered_cells(large, policy)[0] == count_scattered_cells(full, AuditPolicy())[0]
 
 
 def test_earlier_format_version_keeps_the_defaults() -> None:

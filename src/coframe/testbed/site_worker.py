@@ -28,6 +28,7 @@ from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.site.client import PreparedSubmission, SiteClient, SiteOptions
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.follower import Round
 from coframe.testbed.barrier import BarrierClient, derive_barrier_token
 from coframe.testbed.behaviors import CopyingSite, SimulatedSite, create_site
@@ -38,6 +39,7 @@ from coframe.testbed.shared_weights import SharedWeightsFile, SharedWeightsStore
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
 from coframe.testbed.workload import Trigger, draw_quantity
 
+DISCLOSURE_LIMITS = DisclosurePolicy(allow_any_network=True)  # The episodes are synthetic.
 ANSWER_THREAD_COUNT = 4  # More threads would starve the event loop of the GIL, and stall every site of the process.
 
 
@@ -108,7 +110,7 @@ class SiteWorker:
             middlewares = [create_latency_middleware(profile.round_trip_ms)] if profile.round_trip_ms else []
             observer = self._recorder.create_observer(profile.name)
             client_options = ClientOptions(None, link=link, observer=observer, monitor=monitor, middlewares=middlewares)
-            options = SiteOptions(client_options, cache, executor)
+            options = SiteOptions(client_options, cache, executor, disclosure_limits=DISCLOSURE_LIMITS)
             client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
             self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
             self._barrier.add(Stage.CREATED)
