@@ -19,6 +19,14 @@ TENSORS = {
 FRAMES = [np.array(frame, np.uint8) for frame in VECTOR["frames"]]
 
 
+@pytest.mark.parametrize("size", [(480, 640), (1080, 50), (4112, 17), (4128, 16)])
+def test_resize_gives_the_rounded_mean_of_each_box(size):
+    frame = np.random.default_rng(0).integers(250, 256, (*size, 3), np.uint8)
+    rows, columns = (list(pairwise(np.arange(17) * side // 16)) for side in size)
+    expected = [[frame[slice(*row), slice(*column)].mean(axis=(0, 1)) for column in columns] for row in rows]
+    np.testing.assert_array_equal(resize_frames(frame, 16, 16), np.floor(np.array(expected) + 0.5))
+
+
 def test_vector_gives_its_features_and_its_tensors():
     stem = Stem.from_tensors(TENSORS)
     assert stem.compute_frame_features(FRAMES, np.array(VECTOR["state"])).tolist() == VECTOR["frame_features"]

@@ -28,7 +28,12 @@ def _sum_boxes(values: NDArray[Any], axis: int, box_count: int) -> tuple[NDArray
     edges = np.arange(box_count + 1) * values.shape[axis] // box_count
     # Where a frame is smaller than the target, a box would be empty and takes the nearest pixel instead.
     starts, sizes, leading_axes = edges[:-1], np.maximum(np.diff(edges), 1), (slice(None),) * axis
-    if box_count < sizes.max():
+    if box_count < sizes.max():  # Each NumPy call releases the GIL, so few calls let decoding threads scale.
+        if values.dtype != np.uint8:
+            return np.add.reduceat(values, starts, axis, np.uint32), sizes
+        if sizes.min() == sizes.max() <= 2**16 // 255:
+            shape = (*values.shape[:axis], box_count, int(sizes[0]), *values.shape[axis + 1 :])
+            return values.reshape(shape).sum(axis + 1, np.uint16).astype(np.uint32), sizes
         boxes = (values[(*leading_axes, slice(start, start + size))] for start, size in zip(starts, sizes, strict=True))
         return np.stack([box.sum(axis, np.uint32) for box in boxes], axis), sizes
     sums = values.take(starts, axis).astype(np.uint32)
