@@ -123,7 +123,7 @@ def test_large_topic_is_read_only_where_its_delay_changes(tmp_path, monkeypatch)
     log_ms = 40.0 * frame_ids + np.where(frame_ids >= 700, (200 - 5 * (frame_ids - 700)).clip(min=0), 0)
     commands = [build_twist(40 * index, index) for index in frame_ids.tolist()]
     write_mcap(tmp_path, commands + list_stamped_images(frame_ids, log_ms.tolist(), (40.0 * frame_ids).tolist()))
-    monkeypatch.setattr(clock, "_MAX_FULLY_READ_SIZE", 0)
+    monkeypatch.setattr("coframe.datasets.ros.bag.MAX_FULLY_READ_SIZE", 0)
     with monkeypatch.context() as patches:
         patches.setattr(Topic, "read_block", record_read)
         open_logs(tmp_path)

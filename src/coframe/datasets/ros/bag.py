@@ -25,6 +25,7 @@ _FORMATS: dict[str, tuple[str, Callable[[Path], Container]]] = {
     ".db3": ("rosbag2_sqlite", SqliteContainer),
     ".bag": ("rosbag1", Ros1Container),
 }
+MAX_FULLY_READ_SIZE = 64 << 20
 _OPEN_CONTAINER_COUNT = 2  # A clip can span two files of a split bag.
 _thread_state = threading.local()  # Threads that shared one cache would evict each other's containers.
 
@@ -88,6 +89,11 @@ class Topic:
     type_name: str
     files: dict[int, tuple[Path, dict[int, Channel]]]  # By the `file` of a block.
     blocks: Blocks  # Ascending in `first_time`.
+
+    @property
+    def is_small(self) -> bool:
+        """Whether indexing may read every message."""
+        return bool(self.blocks["size"].sum() <= MAX_FULLY_READ_SIZE)
 
     def read_block(self, block: np.void, sequence_numbers: Iterator[int]) -> list[Message]:
         path, channels = self.files[int(block["file"])]

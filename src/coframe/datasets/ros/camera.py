@@ -174,7 +174,12 @@ class Camera:
         fields = get_fields(message.decode())
         description = str(fields.get("format") or fields.get("encoding")).lower()
         if codec := find_codec(fields):
-            return cls(topic, Video.from_topic(topic, times, codec), False, description)
+            return cls(
+                topic,
+                Video.from_topic(topic, times, codec, "no_hidden_video_losses" in options.assume),
+                False,
+                description,
+            )
         if options.swap_red_blue is None and "compressed rgb" in description:
             raise ChoiceError(
                 f"{message.path}: {topic.name} has the format {description!r}, in which some publishers store red and "

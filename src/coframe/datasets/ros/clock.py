@@ -18,7 +18,6 @@ CLOCK_ASSUMPTIONS = ("stamps_on_log_clock", "stamps_on_other_clock")
 MAX_SHARED_CLOCK_DELAY_NS = 2_000_000_000  # A stamp that is older, or in the future, is on another clock.
 _MAX_LATENCY_NS = 250_000_000  # Between these two, a lasting delay can be a latency or a clock's offset.
 _MAX_STALL_NS = 4_000_000_000  # A delay that lasts longer is not a stall of the recorder.
-_MAX_FULLY_READ_SIZE = 64 << 20
 _PROBE_INTERVAL_NS = 20_000_000_000
 
 
@@ -85,9 +84,7 @@ def _read_stamps(topic: Topic, log_times: Times, frame_period: float) -> tuple[T
     if not sample.are_advancing():
         return None
     is_irregular = np.pad(np.abs(np.diff(log_times) - estimate_period(log_times)) > frame_period / 2, 1)
-    sample.read_stamps(
-        indices[is_irregular[1:] | is_irregular[:-1] | (topic.blocks["size"].sum() <= _MAX_FULLY_READ_SIZE)]
-    )
+    sample.read_stamps(indices[is_irregular[1:] | is_irregular[:-1] | (topic.is_small)])
     for _ in range(len(log_times).bit_length()):
         known = indices[sample.is_read]
         is_changed = np.abs(np.diff((log_times - sample.stamps)[known])) > frame_period / 4

@@ -4,25 +4,28 @@ FFmpeg's H.264 and VP9 decoders conceal a lost reference frame without an error 
 must show the loss, or else the counters in the packets. journal/lost-video-messages.md compares the alternatives.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
-from itertools import chain, islice
+from dataclasses import dataclass, replace
+from itertools import chain, dropwhile, islice
 from typing import Any, Self
 
 import av
+import numpy as np
 
 from coframe.datasets.images import configure_decoder
 from coframe.datasets.reader import LogError
 from coframe.datasets.ros.bag import Topic
-from coframe.datasets.ros.container import Times
+from coframe.datasets.ros.container import Times, estimate_period
 from coframe.datasets.ros.decoding import get_data, get_fields
 from coframe.datasets.ros.h264 import START_CODE
-from coframe.datasets.ros.video_scan import VideoScan, choose_stamp_field, scan_video
+from coframe.datasets.ros.video_scan import VideoScan, choose_stamp_field, find_irregular_parts, is_keyframe, scan_video
 
 _CODECS = {"264": "h264", "265": "hevc", "hevc": "hevc", "vp9": "vp9", "av1": "libdav1d"}
 _INITIAL_KEYFRAME_DISTANCE_NS = 500_000_000
 _MAX_PARAMETER_SEARCH_COUNT = 300
+_MARGIN_MESSAGE_COUNT = 16
 _STAMP_SAMPLE_COUNT = 64
 _ORDER_CHECK_FRAME_COUNT = 8  # Decoded at the start of each episode, so that B-frames are refused while indexing.
 
@@ -41,29 +44,70 @@ def _extract_parameter_sets(codec: str, data: bytes) -> bytes:
     return b"".join(START_CODE + unit for unit in units if unit[0] >> 1 in (32, 33, 34))
 
 
-def _iterate_readable_messages(topic: Topic, times: Times) -> Iterator[tuple[int, dict[str, Any]]]:
+def _iterate_readable_messages(topic: Topic, first_time: int, last_time: int) -> Iterator[tuple[int, dict[str, Any]]]:
     """Each clip that needs one of the other messages reports it."""
-    for message in topic.iterate_messages(int(times[0]), int(times[-1]), skip_unreadable=True):
+    for message in topic.iterate_messages(first_time, last_time, skip_unreadable=True):
         with suppress(LogError):
             yield message.time, get_fields(message.decode())
 
 
 @dataclass(frozen=True)
 class Video:
+    """Indexing scans a large topic only where its log times are irregular. Each read scans the rest of its range."""
+
     topic: Topic
     codec: str
     parameter_sets: bytes  # Some encoders send them only before their first keyframe.
-    scan: VideoScan
+    stamp_field: str | None
+    margin_ns: int  # What a read scans on each side, so that the rate is known.
+    allows_hidden_losses: bool
+    scan: VideoScan = VideoScan(frozenset(), frozenset())  # noqa: RUF009 (immutable)
+    scanned_intervals: tuple[tuple[float, float], ...] = ()
 
     @classmethod
-    def from_topic(cls, topic: Topic, times: Times, codec: str) -> Self:
-        messages = (fields for _, fields in _iterate_readable_messages(topic, times))
+    def from_topic(cls, topic: Topic, times: Times, codec: str, allows_hidden_losses: bool) -> Self:
+        messages = (fields for _, fields in _iterate_readable_messages(topic, int(times[0]), int(times[-1])))
         sample = list(islice(messages, _STAMP_SAMPLE_COUNT))
         searched = islice(chain(sample, messages), _MAX_PARAMETER_SEARCH_COUNT if codec in ("h264", "hevc") else 0)
         parameter_sets = next(filter(None, (_extract_parameter_sets(codec, get_data(item)) for item in searched)), b"")
-        stamp_field = choose_stamp_field(sample)
-        scan = scan_video(_iterate_readable_messages(topic, times), times, codec, parameter_sets, stamp_field)
-        return cls(topic, codec, parameter_sets, scan)
+        margin_ns = int(_MARGIN_MESSAGE_COUNT * estimate_period(times))
+        video = cls(topic, codec, parameter_sets, choose_stamp_field(sample), margin_ns, allows_hidden_losses)
+        for part in [times] if topic.is_small else find_irregular_parts(times):
+            messages_of_part = _iterate_readable_messages(topic, int(part[0]), int(part[-1]))
+            first_time = -math.inf if part[0] == times[0] else int(part[0]) + margin_ns
+            last_time = math.inf if part[-1] == times[-1] else int(part[-1]) - margin_ns
+            video = video._add_scan(messages_of_part, part, starts_at_keyframe=part[0] != times[0])
+            video = replace(video, scanned_intervals=(*video.scanned_intervals, (first_time, last_time)))
+        return video
+
+    def _is_keyframe(self, message: tuple[int, dict[str, Any]]) -> bool:
+        return is_keyframe(self.codec, get_data(message[1]))
+
+    def _add_scan(self, messages: Iterable[tuple[int, dict[str, Any]]], times: Times, starts_at_keyframe: bool) -> Self:
+        """Within a topic, the messages before the first keyframe would look like a loss."""
+        messages = dropwhile(lambda message: starts_at_keyframe and not self._is_keyframe(message), messages)
+        scan = scan_video(messages, times, self.codec, self.parameter_sets, self.stamp_field)
+        return replace(self, scan=self.scan.add_scan(scan))
+
+    def _scan_interval(self, first_time: int, last_time: int) -> Self:
+        """Return this video with the losses and duplicates of the interval."""
+        if any(start <= first_time and last_time <= stop for start, stop in self.scanned_intervals):
+            return self
+        messages, stop_time = [], last_time + self.margin_ns
+        for message in _iterate_readable_messages(self.topic, first_time - self.margin_ns, np.iinfo(np.int64).max):
+            # VP9 can show a loss at any later frame of its GOP.
+            if message[0] > stop_time and (self.codec != "vp9" or self._is_keyframe(message)):
+                break
+            messages.append(message)
+        # Without a keyframe of the usual kind, as with intra refresh, the decoder can still find a start.
+        has_keyframe = any(self._is_keyframe(message) for message in messages if message[0] <= last_time)
+        video = self._add_scan(messages, np.array([time for time, _ in messages], np.int64), has_keyframe)
+        if video.scan.hidden_loss_cause and not (self.scan.hidden_loss_cause or self.allows_hidden_losses):
+            raise ValueError(
+                f"at log time {first_time} ns, {self.topic.name} {video.scan.hidden_loss_cause}; add "
+                "no_hidden_video_losses to `assume` to read such frames"
+            )
+        return video
 
     def list_damaged_intervals(self, times: Times) -> list[tuple[int, int]]:
         """Return the log times of the first message after each loss, and of the next keyframe or the end."""
@@ -83,7 +127,7 @@ class Video:
         """Yield the valid frames at the ascending `times`."""
         selected_times, has_keyframe = set(times.tolist()), False
         for start_time in self.topic.iterate_earlier_times(int(times[0]), _INITIAL_KEYFRAME_DISTANCE_NS):
-            for frame in self._decode_frames(start_time, int(times[-1])):
+            for frame in self._scan_interval(start_time, int(times[-1]))._decode_frames(start_time, int(times[-1])):
                 if not (has_keyframe := has_keyframe or frame.pts <= times[0]):
                     break
                 if frame.pts in selected_times:

@@ -1,4 +1,4 @@
-"""Finds the duplicate and the lost messages of a video topic, from all of its stamps and packet headers."""
+"""Finds the duplicate and the lost messages of a video topic, from its stamps and packet headers."""
 
 from array import array
 from collections import Counter, deque
@@ -21,6 +21,7 @@ _STAMP_FIELDS = ("pts", "timestamp", "header")
 _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
 _MAX_FALLING_STAMP_SHARE = 0.1  # With B-frames, more of them fall.
+_CONTEXT_MESSAGE_COUNT = 256  # Several GOPs, which show the usual rate and size.
 _RATE_TOLERANCE = 0.1  # Jitter alone changes a local period by less than this share.
 
 
@@ -28,6 +29,10 @@ class VideoScan(NamedTuple):
     duplicate_times: frozenset[int]  # The log times at which every message repeats an earlier one.
     loss_times: frozenset[int]  # The log time of the first message after each loss.
     hidden_loss_cause: str | None = None  # Why a loss can leave no trace.
+
+    def add_scan(self, other: "VideoScan") -> "VideoScan":
+        cause = self.hidden_loss_cause or other.hidden_loss_cause
+        return VideoScan(self.duplicate_times | other.duplicate_times, self.loss_times | other.loss_times, cause)
 
 
 def choose_stamp_field(sample: Iterable[dict[str, Any]]) -> str | None:
@@ -41,7 +46,7 @@ def choose_stamp_field(sample: Iterable[dict[str, Any]]) -> str | None:
     return None
 
 
-def _is_keyframe(codec: str, data: bytes) -> bool:
+def is_keyframe(codec: str, data: bytes) -> bool:
     if codec == "vp9":  # show_existing_frame and frame_type follow the profile, which has a third bit if it is 3.
         return bool(data) and not data[0] & (0x06 if data[0] & 0x30 == 0x30 else 0x0C)
     if codec == "libdav1d":
@@ -74,18 +79,32 @@ def _find_long_intervals(stamps: Times) -> tuple[NDArray[np.bool_], NDArray[np.b
     return is_lost, is_slow
 
 
+def find_irregular_parts(times: Times) -> list[Times]:
+    """Return the start of a topic, and the context of each log time that is off its full rate.
+
+    A lost or repeated message nearly always shows there. The context grows with their number, so that the messages
+    at the full rate are never a negligible part.
+    """
+    intervals = np.diff(times).astype(np.float64)
+    period = np.quantile(_estimate_local_periods(intervals), 0.1) if len(intervals) else 0
+    indices = np.append(0, np.flatnonzero((intervals > LOSS_PERIODS * period) | (intervals <= period / 2)))
+    context_count = _CONTEXT_MESSAGE_COUNT + len(indices) // 4
+    groups = np.split(indices, np.flatnonzero(np.diff(indices) > 2 * context_count) + 1)
+    return [times[max(0, group[0] - context_count) : group[-1] + context_count + 1] for group in groups]
+
+
 def _find_losses(codec: str, stamps: Times, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """`flags` [message, 2] has whether each message is a keyframe, and whether its packet shows a gap."""
-    (is_keyframe, has_gap), (is_lost, is_slow) = flags.T, _find_long_intervals(stamps)
-    gops = np.cumsum(is_keyframe)
+    (is_key, has_gap), (is_lost, is_slow) = flags.T, _find_long_intervals(stamps)
+    gops = np.cumsum(is_key)
     if codec == "vp9":  # The decoder can fail some frames after the loss, so only the times give its position.
-        is_unexplained = (np.bincount(gops, has_gap) > 0) & (np.bincount(gops, is_lost & ~is_keyframe) == 0)
-        is_lost[1:] |= is_keyframe[:-1] & is_unexplained[gops[:-1]]
+        is_unexplained = (np.bincount(gops, has_gap) > 0) & (np.bincount(gops, is_lost & ~is_key) == 0)
+        is_lost[1:] |= is_key[:-1] & is_unexplained[gops[:-1]]
     is_lost |= has_gap
     if codec == "h264":
         return is_lost
     # A lower rate looks like the loss of every second message, except that each GOP keeps its number of messages.
-    sizes, is_slow_gop = np.bincount(gops), np.bincount(gops, (is_slow | is_lost) & ~is_keyframe) > 0
+    sizes, is_slow_gop = np.bincount(gops), np.bincount(gops, (is_slow | is_lost) & ~is_key) > 0
     full_rate_sizes = Counter(sizes[1:-1][~is_slow_gop[1:-1]].tolist())
     [(usual_size, _)] = full_rate_sizes.most_common(1) or [(0, 0)]
     return np.asarray(is_lost | (is_slow & (sizes != usual_size)[gops]))
@@ -104,7 +123,7 @@ def scan_video(
     parameter_sets: bytes,
     stamp_field: str | None,
 ) -> VideoScan:
-    """`messages` are the log time and the fields of each readable message, and `times` all ascending log times."""
+    """`messages` are the log time and the fields of each readable message, and `times` their ascending log times."""
     counter = _create_gap_detector(codec, parameter_sets)
     distinct_times, kept_times, stamps, flags = np.unique(times), array("q"), array("q"), bytearray()
     intervals = np.diff(distinct_times)
@@ -126,7 +145,7 @@ def scan_video(
         stamps.append(time if stamp is None else stamp)
         numbers.append(get_sequence_number(fields) or get_stamp(fields, "pts"))
         has_traceless_frame |= codec == "vp9" and can_hide_loss(data)
-        flags += bytes((_is_keyframe(codec, data), counter is not None and counter.detect_gap(data)))
+        flags += bytes((is_keyframe(codec, data), counter is not None and counter.detect_gap(data)))
     if not kept_times:
         return VideoScan(frozenset(), frozenset())
     flag_rows, steps = np.frombuffer(flags, bool).reshape(-1, 2), np.diff(numbers)
