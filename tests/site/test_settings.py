@@ -13,7 +13,7 @@ from coframe.protocol.members import PoolIdentity
 from coframe.site.declaration import load_settings
 from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.legacy_settings import LIMITS_FILE_NAME
-from coframe.site.settings import format_initial_settings
+from coframe.site.settings import check_sources, format_initial_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.work_directory import get_work_directory
 
@@ -29,6 +29,14 @@ IDENTITY = PoolIdentity("0" * 64, ("https://node0.pool.example:7400",), None)
         ("[logs]\ncamra = 'x'", "did you mean 'camera'"),
         ("[disclosure]\nmoment = 1", "did you mean 'moments'"),
         ("[network]\nupload_mbit_s = 0", "network.upload_mbit_s"),
+        ("data = []", "a path, a URL or a list of them in `data`"),
+        ("data = ['/a', 1]", "a path, a URL or a list of them in `data`"),
+        ("data = 'gs://bucket/logs'", "gs:// URLs are not supported"),
+        ("data = 's3://key:secret@host/logs'", "no valid bucket name"),
+        ("data = 's3://bucket//logs'", "has an empty part"),
+        ("[sampling]\nhalf_life_days = 0", "sampling.half_life_days"),
+        ("data = '/a'\n[sampling]\nsource_weights = { '/a' = -1 }", "sampling.source_weights"),
+        ("data = '/a'\n[sampling]\nsource_weights = { '/b' = 2 }", "has '/b', expected one of `data`"),
     ],
 )
 def test_invalid_setting_names_the_cause(tmp_path, text, expected):
@@ -45,6 +53,19 @@ def test_initial_file_restores_its_values(tmp_path):
     settings = load_settings(tmp_path)
     assert (settings.data, settings.logs, settings.network.proxy) == (data, options, "http://proxy:3128")
     assert settings.disclosure.min_local_steps == 100
+
+
+def test_sources_and_their_weights_are_spelled_alike(tmp_path):
+    weights = "source_weights = { 'dock/' = 2, 'S3://bucket/a/' = 3 }"
+    (tmp_path / "site.toml").write_text(f"data = ['dock', 's3://bucket/a']\n[sampling]\n{weights}")
+    settings = load_settings(tmp_path)
+    assert list(map(str, settings.sources)) == [str(tmp_path / "dock"), "s3://bucket/a"]
+    assert settings.sampling.source_weights == {str(tmp_path / "dock"): 2, "s3://bucket/a": 3}
+
+
+def test_source_within_another_is_refused(tmp_path):
+    with pytest.raises(ConfigError, match="none contains another"):
+        check_sources([tmp_path / "dock", tmp_path])
 
 
 HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.\n"

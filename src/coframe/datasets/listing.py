@@ -30,7 +30,7 @@ from coframe.datasets.split_bags import extend_first_file, join_split_bags
 from coframe.datasets.workers import Workers
 
 BATCH_EPISODE_COUNT = 1024
-_BATCH_SIZE = 64e9  # In bytes of files. The cost of indexing a bag grows with its size.
+_BATCH_SIZE = 8e9  # In bytes of files. The cost of indexing a bag grows with its size.
 _MIN_BATCH_SHARE = 1 / 16  # Of BATCH_EPISODE_COUNT, however large the files are.
 _NAMED_SHARE = 1 / 4  # Of a batch: what is added for the recordings that `held_out` names.
 _RUN_LENGTH = 16  # Consecutive episodes of a data set share their files.
@@ -42,7 +42,11 @@ class Listing:
     recordings: Sequence[FoundRecording]  # In the order of their names.
     findings: Findings
     has_all_listed: bool  # It has every episode of the catalog. Otherwise it is a random sample.
-    is_complete: bool  # Also, the catalog has every recording of the sources.
+    is_listed: bool  # The catalog has every recording of the sources.
+
+    @property
+    def is_complete(self) -> bool:
+        return self.has_all_listed and self.is_listed
 
     def __str__(self) -> str:
         return ", ".join(map(str, self.sources))
@@ -195,4 +199,4 @@ def draw_listing(
         thinned = None if math.isinf(scale) else sampler.thin_files(recordings, scale * BATCH_EPISODE_COUNT)
     if thinned is not None:
         recordings, has_all = thinned, False
-    return Listing(catalog.sources, recordings, sampler.findings, has_all, has_all and is_listed)
+    return Listing(catalog.sources, recordings, sampler.findings, has_all, is_listed)

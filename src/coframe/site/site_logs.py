@@ -36,6 +36,7 @@ from coframe.site.disclosure_policy import check_transition_count, get_required_
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.input_layout import InputLayout
+from coframe.site.log_usage import LogUsage, load_log_usage, save_log_usage
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
 from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.site.site_inputs import (
@@ -53,6 +54,7 @@ from coframe.site.site_inputs import (
 )
 
 RESCAN_TIMEOUT_S = 10.0
+_USAGE_INTERVAL_S = 10.0
 _STOP_POLL_INTERVAL_S = 0.05
 _ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 
@@ -131,6 +133,7 @@ class SiteLogs:
         self._config: PoolConfig | None = None
         self._index_cache = create_index_cache(directory, settings)
         self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
+        self._usage, self._usage_time = load_log_usage(directory) or LogUsage(), -math.inf
         self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
         self.sampled_transition_count = 0  # The distinct transitions that the latest sample was drawn from.
 
@@ -174,6 +177,7 @@ class SiteLogs:
         if self._config is not None:  # Other files can have filled the disk, on which the next round cannot start.
             self._limit_caches(self._config)
         self._finish_rescan()
+        self._save_usage()
         is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
         if (index := self._index) is None or (source := self._source) is None:
             if is_due:
@@ -188,7 +192,10 @@ class SiteLogs:
     def _run_rescan(self, index: _Index, source: LogSource, rescan: _Rescan) -> None:
         fingerprint = index.catalog.derive_fingerprint()
         index.catalog.list_again()
-        needs_batch = index.logs.listing.has_all_listed or source.has_changed_episodes or source.refill_problem
+        listing = index.logs.listing
+        needs_batch = (
+            listing.has_all_listed or not listing.is_listed or source.has_changed_episodes or source.refill_problem
+        )
         if needs_batch or index.catalog.derive_fingerprint() != fingerprint:
             while source.is_loading and not rescan.gate.is_closed:  # A round may be waiting for those cores.
                 time.sleep(_STOP_POLL_INTERVAL_S)
@@ -267,6 +274,20 @@ class SiteLogs:
             held_out_episodes=source.held_out_episode_count,
         )
 
+    def _save_usage(self) -> None:
+        if self._is_daemon and (source := self._source) is not None:
+            usage = replace(
+                self._usage,
+                transition_count=source.transition_count,
+                is_estimate=not source.logs.listing.is_complete,
+                is_listed=source.logs.listing.is_listed,
+                buffered_count=source.cached_count,
+                required_count=self._compute_required_count(self._round_config or self._config),
+                refill_problem=source.refill_problem and source.refill_problem.encode(errors="replace").decode(),
+            )
+            save_log_usage(self._directory, usage)
+            self._usage_time = time.monotonic()
+
     def select_stem(self, stem: Stem, config: PoolConfig | None = None) -> LogSource:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
         if config is not None:  # Matching the logs writes files too.
@@ -341,6 +362,8 @@ class SiteLogs:
         required_count = self._compute_required_count(config)
         if (source := self._source) is None or source.transition_count < required_count or not source.is_loading:
             return None
+        if time.monotonic() >= self._usage_time + _USAGE_INTERVAL_S:
+            self._save_usage()
         return (count, required_count) if (count := source.cached_count) < required_count else None
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
@@ -367,6 +390,8 @@ class SiteLogs:
         check_transition_count(self.sampled_transition_count, count, policy)
         check_variety(transitions, self.reference, self._stem, all(source.find_static_cameras()))
         source.check_cameras(seed)
+        self._usage = self._usage.add_transitions(transitions.transition_ids)
+        self._save_usage()
         return transitions
 
     @contextmanager

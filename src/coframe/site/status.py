@@ -1,8 +1,11 @@
 """The data behind ``coframe site status``. It comes from the site's directory alone."""
 
 import shutil
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+
+from msgspec.structs import asdict
 
 from coframe.client.credentials import load_credentials
 from coframe.protocol.api import DeltaReader
@@ -18,6 +21,7 @@ from coframe.site.capacity_monitor import is_pool_full
 from coframe.site.declaration import describe_unapplied_changes, read_settings_versions
 from coframe.site.evaluation_files import LeftOutReport, ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
+from coframe.site.log_usage import load_log_usage
 from coframe.site.notices import load_notices
 from coframe.site.readers import describe_reader_changes, load_reader_history
 from coframe.site.state import (
@@ -46,6 +50,30 @@ class RoundSummary:
 
 
 @dataclass(frozen=True)
+class LogSummary:
+    """The fields of ``LogUsage``, as the daemon last stored them."""
+
+    transition_count: int
+    used_count: int
+    is_estimate: bool
+    is_listed: bool
+    buffered_count: int
+    required_count: int
+    refill_problem: str | None
+
+
+@dataclass(frozen=True)
+class PoolView:
+    """What the pool's signed records have shown this site. None of it is about another site."""
+
+    round: int  # The newest that the site has seen.
+    quorum: int
+    ended_count: int  # Of the rounds in ``SiteStatus.rounds``.
+    skipped_count: int
+    skip_reason: str | None  # Of the latest skipped one.
+
+
+@dataclass(frozen=True)
 class SiteStatus:
     name: str
     pool: str
@@ -61,6 +89,8 @@ class SiteStatus:
     left_out: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
     readers: tuple[DeltaReader, ...] | None  # As the daemon last saw them. None before it has run.
     reader_changes: list[str]  # Oldest first.
+    logs: LogSummary | None  # None before the daemon has read the logs.
+    pool_view: PoolView | None  # None before the site has seen a round.
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
@@ -88,7 +118,23 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         (load_record(directory, LeftOutReport) or LeftOutReport(())).lines,
         readers.readers if readers else None,
         describe_reader_changes(readers) if readers else [],
+        _summarize_logs(directory),
+        _summarize_pool(state, entries[-round_count:]),
     )
+
+
+def _summarize_logs(directory: Path) -> LogSummary | None:
+    if (usage := load_log_usage(directory)) is None:
+        return None
+    fields = {key: value for key, value in asdict(usage).items() if key != "smallest_hashes"}
+    return LogSummary(used_count=usage.estimate_used_count(), **fields)
+
+
+def _summarize_pool(state: SiteState, entries: Sequence[HistoryEntry]) -> PoolView | None:
+    if state.record is None:
+        return None
+    record, reasons = state.record.message, [str(entry.skip.reason) for entry in entries if entry.skip is not None]
+    return PoolView(record.round_number, record.quorum, len(entries), len(reasons), reasons[-1] if reasons else None)
 
 
 def _list_notices(directory: Path, state: SiteState) -> list[str]:

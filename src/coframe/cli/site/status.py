@@ -9,7 +9,7 @@ from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.site.advice import ACCEPTED_CODE, is_damped
-from coframe.site.status import RoundSummary, read_status
+from coframe.site.status import LogSummary, RoundSummary, read_status
 
 MAX_SHOWN_CHANGE_COUNT = 10
 
@@ -30,6 +30,12 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
     head = "none yet" if status.head_hash is None else f"revision {status.head_revision} ({status.head_hash[:16]})"
     click.echo(f"{status.name} in pool {status.pool[:16]}: {'running' if status.is_running else 'not running'}")
     click.echo(f"Verified head: {head}")
+    if (view := status.pool_view) is not None:
+        cause = f" (the latest skipped one: {view.skip_reason})" if view.skip_reason else ""
+        click.echo(
+            f"Pool: round {view.round} has a quorum of {view.quorum}; {view.ended_count - view.skipped_count} of "
+            f"{view.ended_count} ended rounds below published a revision{cause}"
+        )
     rows = [
         (
             entry.round,
@@ -65,12 +71,26 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
         names = ", ".join(f"{reader.name} ({reader.role})" for reader in status.readers)
         click.echo(f"The deltas can be read by the nodes' hosts and by: {names}")
     print_reader_changes(status.reader_changes)
+    if status.logs is not None:
+        _print_log_usage(status.logs)
     for line in status.left_out:
         click.echo(f"Left out of the logs: {line}")
     for path, description in status.evidence.items():
         click.echo(f"The pool broke a promise: {description}. Proof: {path}")
     for notice in (*status.discontinuities, *status.notices):
         click.echo(notice)
+
+
+def _print_log_usage(logs: LogSummary) -> None:
+    click.echo(
+        f"Logs: trained on about {logs.used_count:,} of {'about ' * logs.is_estimate}{logs.transition_count:,} "
+        f"transitions ({100 * logs.used_count / max(logs.transition_count, 1):.3g}%)"
+        + ("" if logs.is_listed else ", of the files that are listed so far")
+    )
+    if logs.buffered_count < logs.required_count:
+        click.echo(f"Logs: {logs.buffered_count:,} of the {logs.required_count:,} transitions for a round are loaded")
+    if logs.refill_problem is not None:
+        click.echo(f"Logs: {logs.refill_problem}")
 
 
 def _format_result(entry: RoundSummary) -> str:

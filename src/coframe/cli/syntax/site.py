@@ -71,6 +71,11 @@ _COMMANDS = (
         _DIRECTORY_OPTION,
         _DATA_OPTION,
         Option(["--rounds", "round_count"], type=POSITIVE_COUNT, help="Exit after taking part in this many rounds."),
+        Option(
+            ["--metrics-address"],
+            metavar="HOST:PORT",
+            help="Serve /metrics and /health here, over HTTP and without authentication.",
+        ),
         Option(["--json", "as_json"], is_flag=True, help="Log JSON lines instead of text."),
     ),
     LazyCommand(
