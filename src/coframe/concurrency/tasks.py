@@ -51,6 +51,10 @@ class TaskCache(Generic[K, T]):
             self._tasks.popitem(last=False)
         return await asyncio.shield(task)
 
+    def discard_results(self, predicate: Callable[[K], bool]) -> None:
+        for key in list(filter(predicate, self._tasks)):
+            del self._tasks[key]
+
 
 _RUNNING_TASKS: set[asyncio.Task[Any]] = set()
 

@@ -14,7 +14,7 @@ from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.concurrency.tasks import TaskCache, map_concurrently
 from coframe.formats.loading import BlobReader, ContextLoader
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
@@ -23,6 +23,10 @@ from coframe.replay.sources import BlobSource, PoolSource
 from coframe.replay.worker import ReplayWorker, read_submission
 
 MEMORY_PER_THREAD = 1 << 30  # Ample for a worker process with a model of 20 million parameters.
+# Each worker process has its own base weights and sum. Above this size of the weights, threads share them instead,
+# since the native calls are then long enough that the GIL costs nothing.
+MAX_SIZE_FOR_PROCESSES = 256 << 20
+LARGE_DELTA_CONCURRENCY = 2  # One is read while the other one is evaluated.
 MAX_WINDOW_SIZE = 3
 MAX_DOWNLOAD_COUNT = 60  # Below the number of requests that an API worker lets an auditor have open.
 MAX_SITE_DOWNLOAD_COUNT = 8  # Half of a site's limit, which its daemon shares.
@@ -44,6 +48,10 @@ class Evaluations(NamedTuple):
 
 def list_accepted(report: RoundReport) -> list[Submission]:
     return select_accepted(report.submissions)
+
+
+def has_large_model(record: RoundRecord) -> bool:
+    return record.base_weights.size > MAX_SIZE_FOR_PROCESSES
 
 
 def _choose_thread_count() -> int:
@@ -121,8 +129,18 @@ class Recomputer:
             for index in range(len(self._workers), min(self.thread_count, submission_count, self._max_download_count)):
                 self._workers.append(ReplayWorker(self._source, index, self._progress_descriptor))
 
+    def get_concurrency(self, record: RoundRecord) -> int:
+        """Return how many of the round's deltas may be decoded at the same time."""
+        return min(self.thread_count, LARGE_DELTA_CONCURRENCY) if has_large_model(record) else self.thread_count
+
+    def release_other_weights(self, record: RoundRecord) -> None:
+        """Drop the cached weights and updates that ``record`` does not name."""
+        named_blobs = record.base_weights, record.best_weights
+        self._blob_cache.discard_results(lambda blob: blob.kind is BlobKind.REVISION and blob not in named_blobs)
+
     async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
         """``record`` has the round's penalties."""
+        self.release_other_weights(record)
         context = await self._loader.load_context(record, secret, is_for_verdicts)
         self._partial_sum = context.create_partial_sum(self._partial_sum)
         return RoundComputation(context, self._partial_sum)
@@ -132,15 +150,18 @@ class Recomputer:
     ) -> Evaluations:
         """Return the verdicts, and sum the accepted deltas."""
         context, partial_sum, _ = computation
-        if self._workers:
+        is_large = has_large_model(context.record)
+        if self._workers and not is_large:
             return await self._evaluate_in_workers(context, submissions)
-        verdicts = {}
-        for submission in submissions:  # Threads that compete for the GIL are slower than one; see journal/replay.md.
+        # With a smaller model, threads that compete for the GIL are slower than one; see journal/replay.md.
+        concurrency, thread_count = (self.get_concurrency(context.record), self.thread_count) if is_large else (1, 1)
+
+        async def evaluate_submission(submission: Submission) -> tuple[str, Verdict]:
             arguments = submission.commitment.message, *await read_submission(self.read_blob, submission), partial_sum
-            verdicts[submission.participant] = await self.run_in_thread(
-                partial(context.evaluate_submission, *arguments)
-            )
-        return Evaluations(verdicts, [])
+            evaluate = partial(context.evaluate_submission, *arguments, thread_count)
+            return submission.participant, await self.run_in_thread(evaluate)
+
+        return Evaluations(dict(await map_concurrently(evaluate_submission, submissions, concurrency)), [])
 
     async def _evaluate_in_workers(self, context: RoundContext, submissions: Sequence[Submission]) -> Evaluations:
         references = context.record.config, context.config.assets, context.record.base_weights
@@ -177,7 +198,7 @@ class Recomputer:
             read_blob = self.read_cached_blob if term.blob == report.record.base_weights else self.read_blob
             await self.run_in_thread(partial(context.add_fill_term, term, await read_blob(term.blob), fills))
 
-        await map_concurrently(add_term, terms, min(self.thread_count, self._max_download_count))
+        await map_concurrently(add_term, terms, min(self.get_concurrency(report.record), self._max_download_count))
         return computation._replace(fills=fills)
 
     async def compute_update(

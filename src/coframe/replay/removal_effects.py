@@ -31,7 +31,7 @@ async def measure_removal_effects(
     async def add_submission(submission: Submission) -> None:
         await accumulate_payload(submission, await recomputer.read_blob(submission.commitment.message.payload), 1)
 
-    await map_concurrently(add_submission, accepted, recomputer.thread_count)
+    await map_concurrently(add_submission, accepted, recomputer.get_concurrency(report.record))
     effects: dict[str, float] = {}
     for index, submission in enumerate(accepted):
         commitment = submission.commitment.message

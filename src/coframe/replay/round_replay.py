@@ -82,6 +82,7 @@ async def recompute_header(
     """Recompute the revision hash from the listed commitments and the published update, which is taken as given."""
     if revision.update is None:
         raise IntegrityError("the revision has no update")
+    recomputer.release_other_weights(record)
     base_weights = np.frombuffer(await recomputer.read_cached_blob(record.base_weights), "<i4")
     update = await recomputer.read_blob(revision.update)
     apply_update = get_round_format(record.version).combining.apply_update
