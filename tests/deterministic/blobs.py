@@ -74,7 +74,10 @@ class SimulatedBlobStore:
         self._disks.store_blob(self._host, blob := describe_blob(kind, round_number, data), data)
         return blob
 
-    async def read_blob(self, blob: BlobRef) -> memoryview:
+    async def read_local_blob(self, blob: BlobRef) -> memoryview | None:
+        return memoryview(self._host.disk[blob]) if blob in self._host.disk else None
+
+    async def read_blob(self, blob: BlobRef, may_rebuild: bool = True) -> memoryview:
         return await self.get(blob, keeps_copy=False)
 
     async def get(self, blob: BlobRef, keeps_copy: bool = True) -> memoryview:

@@ -141,6 +141,8 @@ class Recomputer:
     async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
         """``record`` has the round's penalties."""
         self.release_other_weights(record)
+        while self._workers and has_large_model(record):  # The model has grown since they started.
+            self._workers.pop().close()
         context = await self._loader.load_context(record, secret, is_for_verdicts)
         self._partial_sum = context.create_partial_sum(self._partial_sum)
         return RoundComputation(context, self._partial_sum)
@@ -150,9 +152,9 @@ class Recomputer:
     ) -> Evaluations:
         """Return the verdicts, and sum the accepted deltas."""
         context, partial_sum, _ = computation
-        is_large = has_large_model(context.record)
-        if self._workers and not is_large:
+        if self._workers:
             return await self._evaluate_in_workers(context, submissions)
+        is_large = has_large_model(context.record)
         # With a smaller model, threads that compete for the GIL are slower than one; see journal/replay.md.
         concurrency, thread_count = (self.get_concurrency(context.record), self.thread_count) if is_large else (1, 1)
 

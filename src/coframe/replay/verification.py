@@ -37,7 +37,7 @@ from coframe.replay.pool_history import (
     list_genesis_blobs,
     list_replayed_blobs,
 )
-from coframe.replay.recomputation import Recomputer
+from coframe.replay.recomputation import Recomputer, has_large_model
 from coframe.replay.round_replay import recompute_round
 from coframe.replay.sources import BundleSource, describe_pool_source, download_blob
 
@@ -184,6 +184,8 @@ async def recompute_all_deltas(round_count: int, recomputer: Recomputer, report:
 def start_useful_workers(round_count: int, recomputer: Recomputer, report: RoundReport) -> None:
     """``round_count`` is the length of the replay, which decides whether worker processes pay."""
     delta_count = len(report.submissions) * round_count
+    if has_large_model(report.record):
+        return
     if delta_count >= MIN_DELTAS_FOR_PROCESSES or report.record.base_weights.size >= MIN_SIZE_FOR_PROCESSES:
         recomputer.start_workers(len(report.submissions))
 

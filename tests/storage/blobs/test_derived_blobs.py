@@ -1,5 +1,8 @@
 """The nodes delete a derived blob only once it is out of use and its sources are durable."""
 
+import asyncio
+import threading
+
 import pytest
 
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -9,6 +12,7 @@ from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.derived_blobs import Derivation
 from coframe.storage.blobs.layout import FULL_COPY, Piece
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
+from tests.storage.blobs.store_cluster import wait_until
 
 
 class DerivingCluster(MaintainedCluster):
@@ -93,3 +97,18 @@ async def test_archive_gets_the_sources_and_not_the_derived_blob(start_cluster, 
     assert [(archive.parent / format_key(blob)).exists() for blob in (pool.source, pool.derived)] == [True, False]
     assert not pool.cluster.get_holdings(pool.source) and not pool.cluster.get_holdings(pool.derived)
     await pool.check_reads(0)
+
+
+async def test_download_waits_for_the_write_that_another_process_has_begun(start_cluster, monkeypatch):
+    cluster, may_commit, polls = await start_cluster(1), threading.Event(), []
+    writer, reader = cluster.stores[0], cluster.create_store(0)
+    commit_piece, is_writing = writer.directory.commit_piece, reader.directory.is_writing
+    monkeypatch.setattr(writer.directory, "commit_piece", lambda *args: may_commit.wait(30) and commit_piece(*args))
+    monkeypatch.setattr(reader.directory, "is_writing", lambda blob: polls.append(blob) or is_writing(blob))
+    blob = await writer.put_local(BlobKind.REVISION, 1, bytes(1000), is_derived=True)
+    await wait_until(lambda: is_writing(blob))
+    async with reader:
+        download = asyncio.create_task(reader.prepare_download(blob))
+        await wait_until(lambda: len(polls) > 1 or download.done())
+        may_commit.set()
+        assert await download

@@ -34,10 +34,10 @@ class DerivedRetention(NamedTuple):
         return {derivation.blob}
 
     async def select_unwritten_blobs(self, blobs: set[BlobRef], inventory: Inventory) -> set[BlobRef]:
-        """Return the derived ``blobs`` that this node is probably still writing, which a repair would fetch again."""
+        """Return the derived ``blobs`` that this node is still writing, which a repair would fetch again."""
         directory, unwritten = self.store.directory, set[BlobRef]()
         for blob in (blob for blob in blobs if directory.node_index not in inventory.holdings[blob]):
-            is_writing = await run_disk_task(directory.has_active_transfers, blob.round_number)
+            is_writing = await run_disk_task(directory.is_writing, blob)
             own_codes = await run_disk_task(directory.list_codes, blob)  # The write may have ended since the listing.
             if is_writing or own_codes:
                 unwritten.add(blob)

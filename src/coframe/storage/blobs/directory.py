@@ -32,7 +32,7 @@ from coframe.storage.blobs.file_io import (
     write_parts,
     write_range,
 )
-from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes
+from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass, select_write_class
 from coframe.storage.blobs.stripes import get_stripe
@@ -45,6 +45,7 @@ QUARANTINE_DIRECTORY_NAME = "quarantine"
 SHARD_SAMPLE_COUNT = 16
 MAX_PARTIAL_IDLE_S = 10.0
 MAX_VERIFIED_FILE_COUNT = 1024
+STRIPES_PER_FLUSH = (96 << 20) // STRIPE_SIZE  # An fsync of etcd on the same disk waits for all unflushed bytes.
 BLOCK_SIZE = 256 << 10  # Each download of a full copy holds one block. It divides a stripe.
 KINDS_BY_NUMBER = (BlobKind.SUBMISSION, BlobKind.REVISION, BlobKind.RECORD)  # As in a quarantined name.
 _CHECKSUM = struct.Struct("<Q")
@@ -223,9 +224,17 @@ class PieceDirectory:
                 if is_idle and int(name.partition("-")[0]) <= last_ended_round:
                     path.unlink()
 
-    def has_active_transfers(self, round_number: int | None = None) -> bool:
-        prefix = "" if round_number is None else f"{round_number}-"
-        return any(name.startswith(prefix) for name in list_names(self.partial_directory))
+    def has_active_transfers(self) -> bool:
+        return bool(list_names(self.partial_directory))
+
+    def is_writing(self, blob: BlobRef) -> bool:
+        """Return whether ``write_piece`` has lately written to a piece of ``blob``, in any process."""
+        for name in list_names(self.partial_directory):
+            if name.startswith(f"{blob.round_number}-{blob.digest}"):
+                with suppress(FileNotFoundError):
+                    if time.time() - (self.partial_directory / name).stat().st_mtime <= MAX_PARTIAL_IDLE_S:
+                        return True
+        return False
 
     def delete_quarantined_pieces(self, names: Iterable[str]) -> None:
         for name in names:
@@ -275,7 +284,7 @@ class PieceDirectory:
 
     def write_piece(self, piece: Piece, data: Bytes, may_use_reserve: bool = True) -> None:
         """Like ``store_piece``, but it replaces an existing file."""
-        transfer_id = create_transfer_id()
+        transfer_id = piece.blob.digest + create_transfer_id()
         checksums = []
         try:
             self.begin_piece(piece, transfer_id, may_use_reserve)
@@ -285,6 +294,9 @@ class PieceDirectory:
                 if not piece.is_full_copy:
                     checksums.append(piece.compute_checksum(self.node_index, stripe_index, chunk))
                 self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve)
+                if (stripe_index + 1) % STRIPES_PER_FLUSH == 0:
+                    with open_descriptor(self._format_partial_path(piece, transfer_id), os.O_WRONLY) as descriptor:
+                        os.fdatasync(descriptor)
             self.commit_piece(piece, transfer_id, checksums)
         finally:
             self.discard_partial_piece(piece, transfer_id)

@@ -34,6 +34,7 @@ from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadSched
 
 CAPACITY_TIMEOUT_S = 2.0
 ARCHIVE_READ_COUNT = 8  # Concurrent ones.
+WRITE_POLL_INTERVAL_S = 0.05
 FETCH_RETRY_POLICY = RetryPolicy(1.0)
 # A publication waits for the hash of the weights, and then for their write.
 HASHED_BYTES_PER_THREAD = 8 << 20
@@ -287,6 +288,9 @@ class BlobStore:
     async def _provide_full_copy(self, blob: BlobRef, is_required: bool) -> bool:
         piece = Piece(blob, FULL_COPY)
         try:
+            # The core worker writes new weights after their publication. A fetch would hold all of them in memory.
+            while blob.kind is BlobKind.REVISION and await run_disk_task(self.directory.is_writing, blob):
+                await asyncio.sleep(WRITE_POLL_INTERVAL_S)
             if not await run_disk_task(self.directory.verify_piece, piece):
                 data = await (self.read_blob(blob) if is_required else fetch_blob(self.peers, blob))
                 await run_disk_task(self.directory.store_piece, piece, data, is_required)
