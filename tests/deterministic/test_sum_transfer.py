@@ -1,11 +1,14 @@
 """A standby region takes over a round in which many deltas have been summed."""
 
+import asyncio
+import math
 from itertools import count
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.node.rounds import sum_transfer
+from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.injection import replace_attributes
@@ -72,6 +75,36 @@ def test_standby_reads_a_few_payloads_instead_of_their_larger_sum(monkeypatch):
     assert violation is None
     assert "sum_imported" not in get_first_times(world)
     assert added_count >= HONEST_COUNT
+
+
+def test_standby_evaluates_new_deltas_while_it_waits_for_the_blobs_of_earlier_ones(monkeypatch):
+    """Region a fails once most deltas are saved and none is answered. The standby's link then stalls those payloads."""
+    world, inherited_sites, delay_s = World(0, 3), [], 20.0
+    world.answer_upload_s, inherited_count = 2.5, 30
+
+    def kill_region(event) -> None:
+        if event.name == "slot_saved" and len(inherited_sites) < inherited_count:
+            inherited_sites.append(event.fields["site"])
+            if len(inherited_sites) == inherited_count:
+                world.record_event("region_lost", node=0)
+
+    async def read_slowly(evaluator, slot, *arguments):
+        if evaluator._peers.node_index == 2 and slot.participant in inherited_sites:
+            await asyncio.sleep(delay_s)
+        return await read_blobs(evaluator, slot, *arguments)
+
+    read_blobs = Evaluator._read_blobs
+    monkeypatch.setattr(Evaluator, "_read_blobs", read_slowly)
+    world.observers.append(kill_region)
+    fault = Fault("kill_node", "region_lost", 0, 0.0, math.inf, 0, False)
+    policy = replace(POLICY, deadline_ms=120_000, challenge_timeout_ms=60_000)
+    scenario = Scenario("", 3, 1, FORMAT_VERSION, policy, BEHAVIORS, (fault,), TRAINING_S, regions=(*"abc",))
+    report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
+    assert violation is None
+    assert sum(submission.is_accepted for submission in report.submissions) == HONEST_COUNT
+    lost_at = get_first_times(world)["fault_started"]
+    decided = [event for event in world.trace if event.name == "slot_decided" and event.time_s < lost_at + delay_s]
+    assert sum(event.fields["site"] not in inherited_sites for event in decided) >= 8
 
 
 def create_world_with_wrong_survivor() -> World:

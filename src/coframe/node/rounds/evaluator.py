@@ -38,10 +38,6 @@ MAX_GATED_BYTES = 256 << 20  # Of the payloads and codes that wait for their aud
 MAX_ADOPTION_COUNT = 64  # From one queue that stands still.
 # Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
 # the spare ones have recorded its verdict.
-# Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
-# the spare ones have recorded its verdict.
-# Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
-# the spare ones have recorded its verdict.
 MIN_BACKLOG_FACTOR = 10
 MAX_FAILURE_COUNT = 3  # On one node, for one delta.
 URGENT, ANSWERED, UNANSWERED = range(3)  # The priorities of the deltas.
@@ -85,6 +81,10 @@ class Evaluator:
         self._is_past_cutoff = is_past_cutoff
         self._threads = asyncio.Semaphore(accumulator.evaluation_count)
         self._queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
+        # Deltas that were saved before this node began to check. Their blobs cross a link that may be saturated, so
+        # they have their own queue and tasks, and the later deltas, which are stored here, do not wait behind them.
+        self._inherited: set[str] = set()
+        self._inherited_queue: asyncio.PriorityQueue[tuple[int, int, str]] = asyncio.PriorityQueue()
         self._sequence = count()
         self._requested: set[str] = set()  # Evaluated here even if they are not in this node's share.
         self._claimed: set[str] = set()
@@ -127,7 +127,8 @@ class Evaluator:
     def _queue_slot(self, participant: str, is_urgent: bool = False) -> None:
         if participant not in self._claimed and self._is_needed(participant):
             priority = URGENT if is_urgent else ANSWERED if self._table.slots[participant].is_answered else UNANSWERED
-            self._queue.put_nowait((priority, next(self._sequence), participant))
+            queue = self._inherited_queue if participant in self._inherited else self._queue
+            queue.put_nowait((priority, next(self._sequence), participant))
 
     def _request_evaluation(self, participant: str) -> None:
         """Another region has waited for this verdict, so it precedes those that no node has computed."""
@@ -160,7 +161,10 @@ class Evaluator:
 
     async def _follow_selection(self) -> None:
         while True:
+            was_checking = self._peers.node_index in self._checkers.nodes
             await self._checkers.wait_for_other_nodes()
+            if was_checking != (self._peers.node_index in self._checkers.nodes):
+                self._inherited = set() if was_checking else set(self._table.pending)
             self._queue_pending_slots()
 
     async def _wait_for_close(self) -> None:
@@ -231,11 +235,11 @@ class Evaluator:
         await self._changes.wait_until(lambda: self._table.pending or self._table.unverified)
         payload_size = max(slot.commitment.message.payload_size for slot in self._table.slots.values() if slot.is_saved)
         task_count = self._accumulator.evaluation_count + count_prefetched_payloads(payload_size)
-        await run_until_first(*(self._evaluate_slots() for _ in range(task_count)))
+        await run_until_first(*map(self._evaluate_slots, [self._queue, self._inherited_queue] * task_count))
 
-    async def _evaluate_slots(self) -> None:
+    async def _evaluate_slots(self, queue: asyncio.PriorityQueue[tuple[int, int, str]]) -> None:
         while True:
-            *_, participant = await self._queue.get()
+            *_, participant = await queue.get()
             if participant in self._claimed or not self._is_needed(participant):
                 continue
             self._claimed.add(participant)
