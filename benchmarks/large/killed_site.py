@@ -1,9 +1,9 @@
-"""A real site trains one round, is killed during its audit, and is restarted. Prints its times and its peak memory.
+"""The times and the peak memory of a real site that is killed during its audit, and then trains a second round.
 
 The pool has the default schedule. Create it first, with one node:
 
-    coframe pool init POOL --preset large --quorum 1 --public-logs LOGS --episodes 28,29,30
-    python benchmarks/large/killed_site.py POOL LOGS --episodes 31,59,82
+    coframe pool init POOL --preset large --quorum 1 --public-logs LOGS
+    python benchmarks/large/killed_site.py POOL LOGS --held-out 31
 """
 
 import argparse
@@ -53,12 +53,12 @@ def wait_until(process: subprocess.Popen[bytes], condition: Callable[[], bool], 
     print(f"{label}: {time.monotonic() - started_at:.1f} s; so far {cpu_s:.0f} CPU s and {rss_gb:.2f} GB", flush=True)
 
 
-def run_round(pool: Path, logs: Path, episodes: str, kill_delay_s: float, directory: Path) -> None:
+def run_rounds(pool: Path, logs: Path, held_out: str, kill_delay_s: float, directory: Path) -> None:
     site, cluster_log, first_log, second_log = (directory / name for name in ("site", "cluster", "first", "second"))
     with start_command(cluster_log, "cluster", "up", pool) as cluster:
         wait_until(cluster, lambda: "is ready" in cluster_log.read_text(), "the pool is ready")
         run_command(directory, "pool", "enroll", "site", "--credentials", pool / "admin")
-        options = "--data", logs, "--episodes", episodes, "--min-transition-count", 0
+        options = "--data", logs, "--held-out", held_out, "--min-transition-count", 0
         run_command(directory, "site", "join", *directory.glob("invitations/*.json"), "-d", site, *options)
         with start_command(first_log, "site", "run", "-d", site) as process:
             wait_until(process, lambda: "training" in first_log.read_text(), "the site has the weights")
@@ -72,7 +72,12 @@ def run_round(pool: Path, logs: Path, episodes: str, kill_delay_s: float, direct
             wait_until(process, lambda: "delta saved" in second_log.read_text(), "the site has resumed")
             wait_until(process, lambda: "audit answered" in second_log.read_text(), "the audit is answered")
             wait_until(process, lambda: any(site.rglob("history.json")), "the round has ended")
-        print(json.loads(run_command(directory, "site", "status", "-d", site, "--json"))["rounds"])
+            # The site scores the revision in the background while it trains the next round.
+            run_command(directory, "pool", "configure", "--set", "rounds.interval_s=0", "--credentials", pool / "admin")
+            wait_until(process, lambda: second_log.read_text().count("delta saved") > 1, "the next delta is saved")
+            wait_until(process, lambda: second_log.read_text().count("audit answered") > 1, "its audit is answered")
+        for entry in json.loads(run_command(directory, "site", "status", "-d", site, "--json"))["rounds"]:
+            print(f"round {entry['round']}: {entry['result']}")
         for child in psutil.Process(cluster.pid).children(recursive=True):
             print(f"{' '.join(child.cmdline()[1:4])}: {read_peak_rss_gb(child.pid):.2f} GB")
 
@@ -81,14 +86,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("pool", type=Path)
     parser.add_argument("logs", type=Path)
-    parser.add_argument("--episodes", required=True)
+    parser.add_argument("--held-out", required=True)
     parser.add_argument("--kill-delay-s", type=float, default=10, help="From the receipt")
     parser.add_argument("--directory", type=Path, help="Keeps the site and the logs")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         (directory := (arguments.directory or Path(name)).absolute()).mkdir(exist_ok=True)
-        inputs = arguments.pool.absolute(), arguments.logs.absolute(), arguments.episodes
-        run_round(*inputs, arguments.kill_delay_s, directory)
+        inputs = arguments.pool.absolute(), arguments.logs.absolute(), arguments.held_out
+        run_rounds(inputs, arguments.kill_delay_s, directory)
 
 
 if __name__ == "__main__":

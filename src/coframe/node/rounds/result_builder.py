@@ -191,6 +191,8 @@ class ResultBuilder:
                 times.measure_stage("validation_s", asyncio.to_thread(context.validate_revision, applied, accepted)),
                 times.measure_stage("storage_s", store.store_revision(update, output)),
             )
+            if not finished.is_new_best:  # A halving needs the memory of the fills. A later plan adds them again.
+                await active.fills.clear_sum()
             final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
                 context.halve_update, update, finished, accepted
             )
