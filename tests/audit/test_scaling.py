@@ -12,8 +12,10 @@ from coframe.audit.challenge import count_scattered_cells
 from coframe.audit.coverage import check_audit_coverage
 from coframe.audit.disclosure import check_disclosure_limits
 from coframe.audit.sizes import compute_audit_bounds
+from coframe.formats import get_round_format
 from coframe.model.layout import initialize_weights
 from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.simulation.genesis import build_assets, create_open_config
 from coframe.simulation.upgrade import derive_upgrade
@@ -42,9 +44,22 @@ def test_the_large_preset_checks_its_units_and_its_largest_layers_as_often_as_th
     full, large = MODEL_PRESETS["full"], MODEL_PRESETS["large"]
     policy = create_open_config(large, Recipe()).audit
     assert compute_column_bound(policy, 1 / 7552) >= compute_column_bound(AuditPolicy(), 1 / 3072)
-    assert max(count_scattered_cells(large, policy)) >= max(count_scattered_cells(full, AuditPolicy()))
-    # The first layer's histories are the ones that depend most on the frames.
-    assert count_scattered_cells(large, policy)[0] == count_scattered_cells(full, AuditPolicy())[0]
+    counts, full_counts = count_scattered_cells(large, policy), count_scattered_cells(full, AuditPolicy())
+    assert [counts[index] for index in (1, 4, 5, 6, 7, 8)] == [full_counts[1]] * 6
+    assert counts[0] == full_counts[0]  # The first layer's histories depend most on the frames.
+
+
+def test_earlier_format_version_refuses_a_cell_count_for_large_layers() -> None:
+    config = create_open_config(WIDE_MODEL, Recipe(), format_version=4)
+    with pytest.raises(ConfigError, match=r"audit\.min_cells_per_large_layer is set, but format version 4"):
+        get_round_format(4).check_config(replace(config, audit=AuditPolicy(min_cells_per_large_layer=97)))
+
+
+def test_honest_audit_with_more_cells_in_large_layers_passes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("coframe.protocol.audit_policy.LARGE_LAYER_WEIGHT_COUNT", 1)
+    run, seeds = Run(tmp_path, policy=AuditPolicy(min_cells_per_large_layer=61)), derive_seeds("large layers")
+    assert min(count_scattered_cells(run.model, run.policy)) == 60
+    run.verify(seeds, run.answer_all(seeds))
 
 
 def test_earlier_format_version_keeps_the_defaults() -> None:

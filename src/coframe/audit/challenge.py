@@ -21,8 +21,8 @@ Policy = TypeVar("Policy", bound=CheckCounts)
 def count_scattered_cells(model: ModelConfig, policy: CheckCounts) -> list[int]:
     """Return for each layer the number of equal intervals of its weights, each of which gets one history."""
     total = get_parameter_count(model)
-    shares = (-(-policy.scattered_cell_count * rows * columns // total) for rows, columns in get_layer_shapes(model))
-    return [max(share, policy.min_cells_per_layer - 1) for share in shares]
+    sizes = (rows * columns for rows, columns in get_layer_shapes(model))
+    return [max(-(-policy.scattered_cell_count * size // total), policy.get_min_cell_count(size) - 1) for size in sizes]
 
 
 class Challenge(Generic[Policy]):

@@ -1,20 +1,19 @@
 """Raises the default check counts for layers that are wider than those of the `full` preset."""
 
-import math
-
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.audit.challenge import count_scattered_cells
 from coframe.audit.coverage import check_audit_coverage
 from coframe.audit.disclosure import DisclosureError, check_disclosure_limits
 from coframe.audit.layout import build_trace_layout
 from coframe.audit.sizes import compute_audit_bounds
-from coframe.model.layout import get_layer_shapes, get_parameter_count
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.pool_config import PoolConfig
 
 REFERENCE_WIDTH = 3072
-_REFERENCE_LAYER_CELL_COUNT = 96
+_REFERENCE_LAYER_CELL_COUNT = 97  # With the bias.
 _WIDTH_STEP = 512
 # Each of these checks selects one unit of a layer, so it meets a false unit with a probability of 1 / width.
 _UNIT_COUNT_NAMES = ("step_draw_count", "outlier_draw_count", "strip_tie_count")
@@ -43,12 +42,14 @@ def _scale_unit_counts(config: PoolConfig, largest_width: int) -> AuditPolicy:
 
 
 def _scale_cell_count(config: PoolConfig, policy: AuditPolicy) -> AuditPolicy:
-    """The layers divide the cells by size. Give the largest as many as the largest layer of the `full` preset has."""
-    largest_size = max(map(math.prod, get_layer_shapes(config.model)))
-    count = _REFERENCE_LAYER_CELL_COUNT * get_parameter_count(config.model) // largest_size
-    if not policy.scattered_cell_count == AuditPolicy().scattered_cell_count < count:
-        return policy
-    return scaled if _is_acceptable(config, scaled := replace(policy, scattered_cell_count=count)) else policy
+    """The layers divide the cells by size, so with many large layers each would have fewer than in `full`."""
+    scaled = replace(policy, min_cells_per_large_layer=_REFERENCE_LAYER_CELL_COUNT)
+    is_default = (policy.scattered_cell_count, policy.min_cells_per_large_layer) == (
+        AuditPolicy().scattered_cell_count,
+        UNSET,
+    )
+    is_needed = count_scattered_cells(config.model, scaled) != count_scattered_cells(config.model, policy)
+    return scaled if is_default and is_needed and _is_acceptable(config, scaled) else policy
 
 
 def scale_audit_policy(config: PoolConfig) -> AuditPolicy:

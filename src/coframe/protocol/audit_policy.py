@@ -3,6 +3,7 @@
 from typing import Annotated, ClassVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Message
 
@@ -13,6 +14,7 @@ CheckCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 16)]
 
 INPUT_CHECK_PERCENT = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
 MAX_NARROW_INPUT_COUNT = 256
+LARGE_LAYER_WEIGHT_COUNT = 1 << 23  # The square layers of the `full` preset have slightly more.
 
 
 def _scale_input_checks(percent: int, input_count: int, output_count: int) -> int:
@@ -59,6 +61,10 @@ class CheckCounts(Message, frozen=True, kw_only=True):
         """Return the number of input columns of a matmul that each draw checks."""
         return count_narrow_input_checks(input_count, output_count)
 
+    def get_min_cell_count(self, weight_count: int) -> int:
+        """Return the fewest single cells, with the bias, of a layer of `weight_count` weights."""
+        return self.min_cells_per_layer
+
 
 class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
     version: ClassVar[int] = 2
@@ -71,6 +77,12 @@ class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
 
 class AuditPolicy(CheckCounts, frozen=True, kw_only=True):
     version: ClassVar[int] = 3
+
+    min_cells_per_large_layer: CheckCount | UnsetType = UNSET  # From format version 5 on.
+
+    def get_min_cell_count(self, weight_count: int) -> int:
+        is_large = weight_count >= LARGE_LAYER_WEIGHT_COUNT
+        return max(self.min_cells_per_layer, is_large * (self.min_cells_per_large_layer or 0))
 
 
 AUDIT_POLICY_TYPES: dict[int, type[Message]] = {
@@ -98,4 +110,6 @@ def convert_audit_policy(policy: object, version: int) -> Message:
 
 def upgrade_audit_policy(policy: CheckCounts) -> AuditPolicy:
     """Return the current policy with the counts of `policy`."""
+    if isinstance(policy, AuditPolicy):
+        return policy
     return AuditPolicy(**{name: getattr(policy, name) for name in CheckCounts.__struct_fields__})

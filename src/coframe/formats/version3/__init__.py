@@ -15,14 +15,18 @@ from coframe.protocol.model_config import WARMUP_STEPS
 from coframe.protocol.pool_config import DEFAULT_QUORUM, DEFAULT_QUORUM_PERCENT, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 
-_FIRST_LATENT_WIDTH_VERSION = 5
+_FIRST_LARGE_MODEL_VERSION = 5
 
 
 def check_config(config: PoolConfig) -> None:
     check_model(config)
     check_gates(config.gates)
-    if config.version < _FIRST_LATENT_WIDTH_VERSION and config.model.latent_width:
-        raise ConfigError(f"model.latent_width is set, but format version {config.version} has no such setting")
+    for name, value in (
+        ("model.latent_width", config.model.latent_width),
+        ("audit.min_cells_per_large_layer", config.audit.min_cells_per_large_layer),
+    ):
+        if config.version < _FIRST_LARGE_MODEL_VERSION and value:
+            raise ConfigError(f"{name} is set, but format version {config.version} has no such setting")
     if (steps := config.recipe.warmup_steps or 0) != WARMUP_STEPS:
         raise ConfigError(
             f"recipe.warmup_steps is {steps}, but format version {config.version} requires {WARMUP_STEPS}"
