@@ -80,6 +80,7 @@ class ResultCheck:
         is_overruled = is_base_approved is True and self._are_episodes_stale()
         reference, limit = self._base if is_overruled else self._best, self._limits.regression_limit
         regression, max_regression = self._compute_increase_bounds(reference, scores)
+        genesis_embeddings = self._assets.genesis_embeddings  # A grown model can have further probes.
         squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
         metrics = RoundMetrics(
             ratios=scores.ratios,
@@ -89,7 +90,7 @@ class ResultCheck:
             update_norm=update_norm,
             latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
             to_base=_measure_frame_change(embeddings, self._base_embeddings),
-            to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
+            to_genesis=_measure_frame_change(embeddings[: len(genesis_embeddings)], genesis_embeddings),
             regression=regression,
             is_withheld=self._is_withheld or UNSET,
             base_regression=self._base_regression,

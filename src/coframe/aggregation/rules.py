@@ -74,6 +74,8 @@ class CombiningRules:
         """
         if published is None or not has_same_config_layout(published.version, record.version):
             return UNSET
+        if published.weights.size != record.base_weights.size:  # The model has grown.
+            return UNSET
         return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
 
     def review_result(

@@ -18,13 +18,14 @@ from coframe.cli.site.settings import load_site_settings
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
+from coframe.formats.growth import derive_revision_config
 from coframe.model.export import export_model
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
-from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
@@ -86,9 +87,10 @@ def _find_bundled_config(bundle: Bundle, revision: Revision) -> PoolConfig:
     for result in (signed.message for signed in reversed(bundle.results)):
         if not (is_round_lost(result) or is_round_aborted(result)):
             report = bundle.read_report(result)
-            has_weights = revision.number == 0 or revision.weights in report.list_weight_blobs()
-            if has_weights and has_same_config_layout(report.record.version, revision.version):
-                return decode_message(bundle.read_blob(report.record.config), PoolConfig)
+            if revision.number in (0, report.record.base_revision) or revision.weights in report.list_weight_blobs():
+                config = decode_message(bundle.read_blob(report.record.config), PoolConfig)
+                if derived := derive_revision_config(revision, config):
+                    return derived
     raise CoframeError(
         f"{bundle.directory} does not hold the model of revision {revision.number}, because no completed round in it "
         "publishes or starts from that revision; use --credentials, or a bundle with such a round"

@@ -8,12 +8,13 @@ from typing import Any, NamedTuple, TypeVar
 
 from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.client.transport import PoolClient
+from coframe.formats.growth import derive_revision_config
 from coframe.protocol.api import NextRound
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Roster
-from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.releases import describe_mismatch
 from coframe.protocol.rounds import Revision, RoundRecord
 
@@ -89,9 +90,9 @@ class PoolCache:
             if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
                 raise
             config = (await self.get_next_terms(pool)).config
-            if not has_same_config_layout(config.version, revision.version):
+            if (derived := derive_revision_config(revision, config)) is None:
                 raise
-            return config
+            return derived
 
     async def get_next_terms(self, pool: PoolClient) -> RoundTerms:
         following = await _fetch_next_round(pool)

@@ -1,20 +1,24 @@
-"""The weights that a round starts from if its base revision predates an upgrade. Nodes and replay share this."""
+"""The weights that a round starts from if its base revision has an earlier model. Nodes and replay share this."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
+from coframe.formats.growth import find_revision_model
 from coframe.formats.loading import BlobReader
 from coframe.formats.version1.conversion import convert_weights
+from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count
+from coframe.model.widening import widen_weights
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 
 
 def needs_conversion(revision: Revision, config: PoolConfig) -> bool:
-    """The upgrade from format version 1 is the only change of a pool's model, and it adds layers."""
+    """A pool's model changes only in the upgrade from format version 1, and when it grows. Both add weights."""
     return revision.weights.size != 4 * get_parameter_count(config.model)
 
 
@@ -22,11 +26,18 @@ async def load_conversion(
     read_blob: BlobReader, genesis: Revision, revision: Revision, config: PoolConfig
 ) -> Callable[[int], Bytes]:
     """Return a function from a thread count to the weights of ``revision`` in the model of ``config``."""
-    # The genesis has the same model and assets, and no restore can have lost its configuration.
-    old_config = decode_message(await read_blob(genesis.config), PoolConfig)
-    assets, weights = await read_blob(old_config.assets), np.frombuffer(await read_blob(revision.weights), "<i4")
+    weights = np.frombuffer(await read_blob(revision.weights), "<i4")
+    upgrade_weights: Callable[[Int32Array, int], Int32Array] | None = None
+    if (model := find_revision_model(revision, config)) is None:
+        # The genesis has the same model and assets, and no restore can have lost its configuration.
+        old_config = decode_message(await read_blob(genesis.config), PoolConfig)
+        model = (config.earlier_models or [config.model])[0]
+        upgrade_weights = partial(convert_weights, old_config, decode_assets(await read_blob(old_config.assets)), model)
 
     def compute_weights(thread_count: int) -> Bytes:
-        return convert_weights(old_config, decode_assets(assets), config.model, weights, thread_count).data.cast("B")
+        converted = weights if upgrade_weights is None else upgrade_weights(weights, thread_count)
+        if model != config.model:
+            converted = widen_weights(model, converted, config.model, seed=len(config.earlier_models or ()))
+        return converted.data.cast("B")
 
     return compute_weights

@@ -10,6 +10,7 @@ from coframe.aggregation.context import ResultInputs, RoundContext
 from coframe.aggregation.input_checksum import InputChecksum
 from coframe.aggregation.rules import Weights
 from coframe.formats import get_round_format
+from coframe.formats.growth import fit_assets
 from coframe.model.data import Episodes
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
@@ -32,6 +33,7 @@ def create_round_context(
 ) -> RoundContext:
     """Without ``best_weights``, the context computes only verdicts and partial sums."""
     round_format = get_round_format(record.version)
+    assets = fit_assets(config, assets)
     result_inputs = None if best_weights is None else ResultInputs(best_weights, withheld, previous_update)
     return RoundContext(
         round_format.combining, round_format.audit, config, assets, record, secret, base_weights, result_inputs

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message
 from coframe.protocol.gate_config import Q16_ONE
@@ -30,6 +30,17 @@ class HeldOutScore(Message, frozen=True):
         return self.one_step if self.rotated is None else self.rotated
 
 
+class ModelLimits(Message, frozen=True):
+    """The settings of ``site.toml`` that decide whether a site accepts a larger model."""
+
+    allow_any_network: bool
+    max_disk_mb: Count
+    gradient_cells_per_step: Count
+    moments: Count
+    weight_strips: Count
+    answer_bytes: Count
+
+
 class ErrorReport(HashedMessage, frozen=True):
     """Signed by ``public_key``. All scores come from one sample. They are the newest ones, and the best."""
 
@@ -40,6 +51,7 @@ class ErrorReport(HashedMessage, frozen=True):
     public_key: Digest
     scores: Annotated[tuple[HeldOutScore, ...], Meta(min_length=1, max_length=MAX_SCORE_COUNT)]
     version: Literal[1] = 1
+    limits: ModelLimits | UnsetType = UNSET  # From release 0.5.0 on.
 
     def __post_init__(self) -> None:
         if (revisions := [score.revision for score in self.scores]) != sorted(set(revisions)):

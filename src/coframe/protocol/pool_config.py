@@ -47,6 +47,7 @@ class PoolConfig(Message, frozen=True):
     delta_access: DeltaAccess | UnsetType = UNSET  # Version 2. UNSET means "restricted".
     # Version 3. The episodes that choose the best revision, which no site may read. If UNSET, the public ones do.
     withheld: BlobRef | UnsetType = UNSET
+    earlier_models: tuple[ModelConfig, ...] | UnsetType = UNSET  # Version 5. The model before each growth, in order.
 
     def __post_init__(self) -> None:
         force_setattr(self, "audit", convert_audit_policy(self.audit, self.version))

@@ -12,7 +12,7 @@ from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
-from coframe.protocol.model_config import DeltaEncoding
+from coframe.protocol.model_config import DeltaEncoding, ModelConfig
 from coframe.protocol.pool_config import (
     CONFIG_LAYOUT_VERSION,
     DEFAULT_QUORUM_PERCENT,
@@ -123,10 +123,22 @@ def list_setting_paths() -> set[str]:
     return {".".join(setting.path) for setting in _SETTINGS_BY_NAME.values()}
 
 
+def _describe_widths(model: ModelConfig) -> dict[str, Any]:
+    network = model.get_architecture()
+    return {
+        "model.hidden_width": model.hidden_width,
+        "model.latent_width": model.get_latent_width(),
+        "model.architecture.predictor_width": network.predictor_width or model.hidden_width,
+        "model.architecture.decoder_width": network.decoder_width or model.hidden_width,
+    }
+
+
 def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
     if before.version != after.version:  # The two versions' limits measure different things.
         return [f"format version from {before.version} to {after.version}"]
     old, new = (_flatten_tables(describe_config(config)) for config in (before, after))
+    if before.model != after.model:
+        old, new = _describe_widths(before.model) | old, _describe_widths(after.model) | new
     return [f"{name} from {old.get(name, 'unset')} to {value}" for name, value in new.items() if value != old.get(name)]
 
 

@@ -1,4 +1,4 @@
-"""Calibrate the gates of a running pool again, for another recipe."""
+"""Calibrate the gates of a running pool again, for another recipe or a grown model."""
 
 import dataclasses
 
@@ -8,7 +8,7 @@ from coframe.aggregation.assets import decode_assets, decode_withheld_episodes, 
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.gate_config import GateConfig
-from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size, create_open_gates
 from coframe.simulation.public_data import create_calibration_sites
 
@@ -23,6 +23,13 @@ _CALIBRATED_FIELDS = (
     "weight_decay",
     "contribution_shift",
 )
+_MODEL_SIZE_FIELDS = ("validation_count", "rollout_count", "result_sample_factor", "update_bits")
+
+
+def scale_gates(config: PoolConfig) -> GateConfig:
+    """Return the gates of ``config`` with the sample sizes and the update's precision of a new pool of its model."""
+    defaults = create_open_gates(config.model, config.recipe, config.version)
+    return replace(config.gates, **{name: getattr(defaults, name) for name in _MODEL_SIZE_FIELDS})
 
 
 def recalibrate_gates(definition: PoolDefinition, progress: StageCallback) -> GateConfig:

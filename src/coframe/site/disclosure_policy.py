@@ -160,6 +160,13 @@ def _check_network(model: ModelConfig) -> None:
             )
 
 
+def check_model_limits(config: PoolConfig, policy: DisclosurePolicy) -> None:
+    """Raise ``DisclosureError`` if the network of ``config``, or its audit, exceeds ``policy``."""
+    check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
+    if not (policy.allow_any_network or policy.is_trial):
+        _check_network(config.model)
+
+
 def _describe_consent(key: str, value: int) -> str:
     location = "under [disclosure] in site.toml, and version = 3 at its top"
     return f"to accept that, set {key} = {value} {location}, {_APPLY_ADVICE}"
@@ -181,14 +188,12 @@ def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePo
     except ConfigError as error:
         raise DisclosureError(f"the pool's configuration is invalid: {error}") from error
     try:
-        check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
+        check_model_limits(config, policy)
     except DisclosureError as error:
         if (local_steps := config.recipe.local_steps) < policy.min_local_steps:
             raise DisclosureError(f"{error}; {_describe_consent('min_local_steps', local_steps)}") from error
         raise
     _check_training(config.model, config.recipe, policy)
-    if not (policy.allow_any_network or policy.is_trial):
-        _check_network(config.model)
     check_quorum(quorum, policy)
     if config.has_open_deltas and not policy.allow_open_deltas:
         raise DisclosureError("the pool lets every site read every delta, and allow_open_deltas is false")

@@ -20,6 +20,7 @@ from coframe.client.warm_connections import keep_connections_warm
 from coframe.client.witness import Witness
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
+from coframe.formats.growth import fit_assets
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -221,7 +222,7 @@ class PoolFollower:
         await self.pool.connection.monitor.distances.wait_for_first_pass()
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
-        assets = await self._cache.get_assets(self.pool, config.assets)
+        assets = fit_assets(config, await self._cache.get_assets(self.pool, config.assets))
         is_open = status.phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
             is_behind = self.weights.digest != record.base_weights.digest

@@ -18,6 +18,7 @@ from coframe.client.transport import PoolClient
 from coframe.datasets import LogError, LogSource
 from coframe.datasets.episode_keys import compute_prefix_key
 from coframe.formats import get_round_format
+from coframe.formats.growth import fit_assets
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.layout import get_parameter_count
 from coframe.model.stem import Stem
@@ -179,7 +180,8 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     ]
     if policy.report_errors:
         content = (
-            f"Signed: the ratios of up to {MAX_SCORE_COUNT} revisions on held-out, training and public episodes. "
+            f"Signed: the ratios of up to {MAX_SCORE_COUNT} revisions on held-out, training and public episodes, "
+            "and the site's limits on the network, the audit and the disk. "
             "Each commitment also says whether the round's base has the lowest held-out ratio so far. "
             "Only administrators and auditors read both. `report_errors = false` under [disclosure] stops them."
         )
@@ -237,7 +239,7 @@ async def write_sample_submission(
         record = replace(record, base_revision=base.number, base_weights=base.weights)
     if record.base_weights.size != weights_size:
         raise CoframeError("the next round has another model, so there are no base weights until it opens")
-    assets = await cache.get_assets(pool, config.assets)
+    assets = fit_assets(config, await cache.get_assets(pool, config.assets))
     weights = np.frombuffer(await pool.download_blob(record.base_weights), np.int32)
     context = derive_trace_context(record, pool.credentials.name)
     contributor = LogContributor(directory, settings)

@@ -17,6 +17,7 @@ from coframe.protocol.site_errors import assess_scores
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
 from coframe.site.export_files import write_export
+from coframe.site.model_limits import collect_model_limits
 from coframe.site.site_model import SiteModel
 
 REPORT_TIMEOUT_S = 10.0  # The next report repeats the scores of one that failed.
@@ -84,7 +85,8 @@ class RevisionJobs:
 async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
     """Use a client of its own, whose failures do not move the round's requests to another node."""
     credentials = load_credentials(model.directory)
-    report = ErrorReport(credentials.identity.pool_id, credentials.name, credentials.key.public_key, history.scores)
+    sender = credentials.identity.pool_id, credentials.name, credentials.key.public_key
+    report = ErrorReport(*sender, history.scores, limits=collect_model_limits(model.settings))
     options = build_client_options(model.settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
         await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))

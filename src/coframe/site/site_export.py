@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment.frames import fold_rotation
+from coframe.formats.growth import fit_assets
 from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
 from coframe.protocol.pool_config import PoolConfig
@@ -44,7 +45,7 @@ def build_site_export(
     if transform.action_map is not None:
         metadata["actions"] = "rotated"
     if settings.fixed_frame:
-        alignment = align_to_site_frame(directory, model, assets, weights)
+        alignment = align_to_site_frame(directory, model, fit_assets(config, assets), weights)
         weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
     stem = assets.stem if layout is None else adapt_stem(assets.stem, layout, settings.logs)
     mean_frame = assets.mean_frame if is_centered(config) else None

@@ -68,6 +68,9 @@ def align_to_site_frame(
     probes, reference = (
         np.frombuffer(data, np.int16).reshape(anchor.probe_count, -1) for data in (anchor.probes, anchor.embeddings)
     )
-    # An upgrade can add zero features, and ``weights`` can be from before or after it.
-    probes = np.pad(probes, [(0, 0), (0, model.feature_width)])[:, : model.feature_width].copy()
+    # An upgrade adds zero features and a growth zero latents, and ``weights`` can be from before or after them.
+    probes, reference = (
+        np.pad(rows, [(0, 0), (0, width)])[:, :width].copy()
+        for rows, width in ((probes, model.feature_width), (reference, model.get_latent_width()))
+    )
     return solve_procrustes(embed_probes(model, probes, layers), reference)

@@ -36,7 +36,7 @@ def configure_pool(
     if validation_logs is None and any(value not in (None, ()) for value in log_arguments.values()):
         raise CoframeError("log options are given, but --validation-logs is not")
     sources = [(read_toml(path), str(path))] if path else []
-    sources += [(_parse_assignment(assignment), f"--set {assignment}") for assignment in assignments]
+    sources += [(parse_assignment(assignment), f"--set {assignment}") for assignment in assignments]
     attempts: list[tuple[PoolConfig, PoolConfig]] = []
 
     async def set_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
@@ -113,7 +113,7 @@ async def _check_quorum(client: PoolClient, current_quorum: int, quorum: int, is
         click.echo(message, err=True)
 
 
-def _parse_assignment(assignment: str) -> dict[str, Any]:
+def parse_assignment(assignment: str) -> dict[str, Any]:
     name, separator, value = assignment.partition("=")
     if not separator:
         raise CoframeError(f"--set {assignment}: expected TABLE.KEY=VALUE, such as rounds.quorum=10")

@@ -1,4 +1,4 @@
-"""The part of ``pool configure`` that follows a change of the recipe."""
+"""Calibrates the gates after ``pool configure`` has changed the recipe, or ``pool grow-model`` the model."""
 
 import asyncio
 from collections.abc import Collection

@@ -375,6 +375,21 @@ _ROUND_COMMANDS = (
         JSON_OPTION,
     ),
     LazyCommand(
+        "grow-model",
+        "pool.growth:grow_model",
+        "Widen the model from the next round on, with the same predictions. It cannot be undone.",
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--set", "assignments"],
+            metavar="TABLE.KEY=VALUE",
+            multiple=True,
+            help="Such as model.hidden_width=512, model.latent_width=128, or a key of `pool configure`.",
+        ),
+        Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only say which sites would decline the result."),
+        Option(["--force", "is_forced"], is_flag=True, help="Grow although a site would decline the result."),
+        JSON_OPTION,
+    ),
+    LazyCommand(
         "revert",
         "pool.settings:revert_pool",
         "Start the next round from an earlier revision's weights. No revision is removed.",

@@ -23,6 +23,7 @@ def check_config(config: PoolConfig) -> None:
     check_gates(config.gates)
     for name, value in (
         ("model.latent_width", config.model.latent_width),
+        ("earlier_models", config.earlier_models),
         ("audit.min_cells_per_large_layer", config.audit.min_cells_per_large_layer),
     ):
         if config.version < _FIRST_LARGE_MODEL_VERSION and value:

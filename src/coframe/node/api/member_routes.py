@@ -10,7 +10,9 @@ from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, 
 from coframe.aggregation.config import check_withheld_episodes
 from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
+from coframe.formats.growth import grow_config
 from coframe.formats.upgrade import check_upgrade
+from coframe.model.widening import WideningError
 from coframe.node.api.approval_routes import guard_member_writes, review_settings_change
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.change_routes import read_change
@@ -216,7 +218,7 @@ async def put_assets(call: Call, _: Member) -> BlobRef:
 
 
 async def _validate_config(call: Call, config: PoolConfig) -> None:
-    """The model and the assets change only in an upgrade, which cannot be undone."""
+    """The assets change only in an upgrade, and the model also in a growth. Neither can be undone."""
     current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     try:
         get_round_format(config.version).check_config(config)
@@ -228,11 +230,11 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
         if config.version > current.version:
             assets = await asyncio.to_thread(decode_assets, await call.context.runtime.blobs.get(config.assets))
             check_upgrade(current, config, assets)
-    except (ConfigError, IntegrityError) as error:
+        elif config.model != current.model and len(config.earlier_models or ()) > len(current.earlier_models or ()):
+            current = grow_config(current, config.model)
+    except (ConfigError, IntegrityError, WideningError) as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
-    if config.version > current.version:
-        return
-    for name in ("version", "model", "assets"):
+    for name in ("version", "model", "assets") * (config.version <= current.version) + ("earlier_models",):
         if getattr(config, name) != getattr(current, name):
             message = f"{name} is {getattr(config, name)}, but it is fixed at {getattr(current, name)}"
             raise RefusalError(Reason.CONFLICT, message)

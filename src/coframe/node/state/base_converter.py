@@ -1,4 +1,4 @@
-"""Gives a round of an upgraded pool base weights in the new model."""
+"""Gives a round of an upgraded or grown pool base weights in the new model."""
 
 import asyncio
 
@@ -36,5 +36,5 @@ class BaseConverter:
             record = replace(record, base_weights=weights)
         elif not needs_conversion(best, config):
             return record
-        # The error measure changes with the model, so an earlier revision is no standard for a regression.
+        # Only the base is converted. An upgrade also changes the error measure, so no earlier revision could serve.
         return replace(record, best_revision=base.number, best_weights=record.base_weights)
