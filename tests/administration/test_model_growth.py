@@ -73,7 +73,7 @@ def test_grown_pool_keeps_its_ratios_learns_and_replays(tmp_path):
     assert [report.record.previous_update is UNSET for report in reports] == [True, False] * 3 + [True]
     sizes = [report.revision.weights.size for report in reports]
     assert sizes[0] == sizes[1] < sizes[2] == sizes[3] < sizes[4] == sizes[5] == sizes[6]
-    assert json.loads(invoke_command("replay", tmp_path / "bundle", "--json"))["revision_count"] == 7
+    assert json.loads(invoke_command("replay", tmp_path / "bundle", "--json"))["accepted_count"] == 7 * len(SITE_NAMES)
     ratios = []
     for bundle, revision in ("partial", 2), ("bundle", 4), ("bundle", 6):
         invoke_command("model", "export", tmp_path / "model", "--bundle", tmp_path / bundle, "--revision", revision)

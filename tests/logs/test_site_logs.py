@@ -17,9 +17,10 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem
 from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.model_limits import compute_round_size
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import CACHE_DIRECTORY_NAME, open_site_logs
-from coframe.site.site_logs import SiteLogs, _compute_round_size
+from coframe.site.site_logs import SiteLogs
 from tests.logs import bag_writers, writers
 from tests.logs.writers import write_random_logs
 
@@ -118,7 +119,7 @@ def test_features_are_computed_again_after_a_change(tmp_path, change):
 def test_caches_stay_within_the_disk_space_that_a_round_leaves(tmp_path):
     write_random_logs(tmp_path / "logs/a.hdf5", 7, 1025)
     for free_size in (1_500_000, 400_000):
-        with open_source(tmp_path, max_disk_gb=(2 * _compute_round_size(CONFIG) + free_size) / 1e9) as source:
+        with open_source(tmp_path, max_disk_gb=(2 * compute_round_size(CONFIG) + free_size) / 1e9) as source:
             assert source.fill_cache(7168, b"") == 7168
         paths = list((tmp_path / CACHE_DIRECTORY_NAME).iterdir())
         assert 0.8 * free_size < sum(path.stat().st_size for path in paths) <= free_size

@@ -21,7 +21,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.encoding import MAX_INTEGER, encode_message
-from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT, ErrorReport, HeldOutScore
+from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT, ErrorReport, HeldOutScore, ModelLimits
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.model_config import Recipe
@@ -83,7 +83,9 @@ def test_history_keeps_the_best_score_of_its_sample_and_old_scores_expire():
 
 def test_largest_report_fits_its_limit():
     scores = tuple(build_score(MAX_INTEGER - 9 + index, 1000, 1000, 1000) for index in range(MAX_SCORE_COUNT))
-    report = ErrorReport("0" * 64, "\N{ROBOT FACE}" * 128, "0" * 64, scores)
+    report = ErrorReport(
+        "0" * 64, "\N{ROBOT FACE}" * 128, "0" * 64, scores, limits=ModelLimits(False, *[MAX_INTEGER] * 5)
+    )
     assert len(encode_message(SITE_KEY.sign_message(report))) <= MAX_REPORT_SIZE
 
 

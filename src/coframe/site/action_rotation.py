@@ -28,18 +28,18 @@ ActionMap = NDArray[np.float64]
 """[action feature, action feature]. It multiplies rows of action features from the right."""
 
 
-def _map_features(features: Int16Array, action_map: ActionMap | None) -> Int16Array:
+def map_action_features(features: Int16Array, action_map: ActionMap | None) -> Int16Array:
     if action_map is None:
         return features
     return np.asarray(np.rint(features @ action_map).clip(-STEM_LIMIT, STEM_LIMIT), np.int16)
 
 
 def map_episodes(episodes: Episodes, action_map: ActionMap | None) -> Episodes:
-    return replace(episodes, action_features=_map_features(episodes.action_features, action_map))
+    return replace(episodes, action_features=map_action_features(episodes.action_features, action_map))
 
 
 def map_transitions(transitions: Transitions, action_map: ActionMap | None) -> Transitions:
-    return replace(transitions, actions=_map_features(transitions.actions, action_map))
+    return replace(transitions, actions=map_action_features(transitions.actions, action_map))
 
 
 def measure_one_step_ratio(model: ModelConfig, weights: Int32Array, examples: Episodes | Transitions) -> float:

@@ -5,12 +5,12 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import structlog
 
-from coframe.aggregation.assets import PoolAssets
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.attempt import CLOCK_ADVICE
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_member_name
@@ -19,13 +19,11 @@ from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, Exchange, PoolClient
 from coframe.datasets import LogError
 from coframe.datasets.reader import StoreUnavailableError
-from coframe.model.formats import Int32Array
 from coframe.model.frame_encoder import EncoderError
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Role
-from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Revision
 from coframe.protocol.trust import UnconfirmedRootError
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
@@ -35,6 +33,7 @@ from coframe.site.declaration import SettingsMonitor, commit_start_settings, pin
 from coframe.site.disclosure_policy import check_submission
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
+from coframe.site.export_selection import ExportSelector, LoadedRevision, load_revision
 from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
 from coframe.site.log_contributor import LogContributor
 from coframe.site.manifest import read_manifest
@@ -45,6 +44,7 @@ from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import describe_revision
 from coframe.site.site_logs import SiteLogs
+from coframe.site.site_model import SiteModel
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
@@ -115,6 +115,12 @@ def _holds_base_of_next_round(site: SiteClient) -> bool:
         return False
     record = signed.message
     return (record.parent_revision, record.base_weights.digest) == (site.get_head().number, site.weights.digest)
+
+
+def _create_model(contributor: LogContributor, revision: LoadedRevision) -> SiteModel:
+    """Return a model whose work waits while a round trains or answers."""
+    model = contributor.create_model(revision.config, revision.assets, revision.header.number, revision.weights)
+    return replace(model, on_step=contributor.gate.wait_while_suspended)
 
 
 def _is_fatal(error: Exception) -> bool:
@@ -375,36 +381,35 @@ class SiteAgent:
             if not (needs_export or needs_jobs):
                 await self._export_writer.update_export()  # Training can have fitted the first rotation.
                 return
-            config = await site.options.cache.get_revision_config(site.pool, head)
-            assets = await site.options.cache.get_assets(site.pool, config.assets)
             await site.restore_weights(head.weights)
             weights = await asyncio.to_thread(site.weights.get_weights().copy)  # The next update changes them in place.
-            if needs_jobs:
+            loaded = await load_revision(site.pool, site.options.cache, head, weights)
+            create_model = partial(_create_model, contributor)
+            if needs_jobs and self._has_ended_round:
                 with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
-                    await self._start_revision_jobs(site, contributor, config, assets, weights)
+                    self._start_scoring(site, await asyncio.to_thread(create_model, loaded))
+            selector = ExportSelector(self._directory, self._settings, create_model)
+            selected = await selector.select_revision(site.pool, site.options.cache, loaded)
+            pool_id, revision_hash = site.pool.credentials.identity.pool_id, hash_message(selected.header)
+            if needs_jobs and self._settings.tuned_export_path is not None:
+                with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
+                    model = await asyncio.to_thread(create_model, selected)
+                    self._revision_jobs.submit_tuning(model, pool_id, revision_hash)
+                    self._needs_tuning = False
             if needs_export:
-                layout = await asyncio.to_thread(contributor.logs.resolve_layout, assets.stem)
-                metadata = describe_revision(site.pool.credentials.identity.pool_id, head.number, hash_message(head))
-                self._export_writer.revision = ExportedRevision(config, assets, weights, layout, metadata)
+                layout = await asyncio.to_thread(contributor.logs.resolve_layout, selected.assets.stem)
+                metadata = describe_revision(pool_id, selected.header.number, revision_hash)
+                self._export_writer.revision = ExportedRevision(*selected[1:], layout, metadata)
                 self._exported_revision = head
             await self._export_writer.update_export()
             check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.
 
-    async def _start_revision_jobs(
-        self, site: SiteClient, contributor: LogContributor, config: PoolConfig, assets: PoolAssets, weights: Int32Array
-    ) -> None:
-        head, record, may_report = site.get_head(), site.store.state.record, not self._is_declining
-        model = await asyncio.to_thread(contributor.create_model, config, assets, head.number, weights)
+    def _start_scoring(self, site: SiteClient, model: SiteModel) -> None:
+        record, may_report = site.store.state.record, not self._is_declining
         try:
-            quorum = config.rounds.quorum if record is None else record.message.quorum
-            check_submission(config, quorum, model.source.transition_count, self._settings.disclosure)
+            quorum = model.config.rounds.quorum if record is None else record.message.quorum
+            check_submission(model.config, quorum, model.source.transition_count, self._settings.disclosure)
         except DisclosureError:
             may_report = False
-        model = replace(model, on_step=contributor.gate.wait_while_suspended)
-        pool_id = site.pool.credentials.identity.pool_id
-        if self._has_ended_round:
-            self._revision_jobs.submit_revision(model, pool_id, hash_message(head), may_report)
-            self._scored_revision = head
-        else:
-            self._revision_jobs.submit_tuning(model, pool_id, hash_message(head))
-            self._needs_tuning = False
+        self._revision_jobs.submit_scoring(model, may_report)
+        self._scored_revision = site.get_head()

@@ -11,6 +11,7 @@ from coframe.aggregation.site_votes import VoteHistory
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
 from coframe.protocol.errors import IntegrityError
+from coframe.site.camera_adapter import CameraAdapter
 from coframe.storage.record_file import create_plain_decoder, read_record, write_record
 
 
@@ -43,6 +44,13 @@ class StoredFrameOffset(Message, frozen=True):
     version: Literal[1] = 1
 
 
+class StoredCameraAdapter(Message, frozen=True):
+    inputs_hash: Digest  # Of the stem's frame projection, and the options that select the cameras and the actions.
+    checked_revision: Count  # That of the latest check, whether or not it changed ``adapter``.
+    adapter: CameraAdapter | None
+    version: Literal[1] = 1
+
+
 class LeftOutReport(Message, frozen=True):
     lines: tuple[str, ...]  # What the latest scan of the logs left out, and what would add it.
 
@@ -51,10 +59,13 @@ FILE_NAMES = {
     ScoreHistory: ".coframe-scores.json",
     StoredRotation: ".coframe-action-rotation.json",
     StoredFrameOffset: ".coframe-frame-offset.json",
+    StoredCameraAdapter: ".coframe-camera-adapter.json",
     VoteHistory: ".coframe-votes.json",
     LeftOutReport: ".coframe-left-out.json",
 }
-Record = TypeVar("Record", ScoreHistory, StoredRotation, StoredFrameOffset, VoteHistory, LeftOutReport)
+Record = TypeVar(
+    "Record", ScoreHistory, StoredRotation, StoredFrameOffset, StoredCameraAdapter, VoteHistory, LeftOutReport
+)
 
 
 def load_record(directory: Path, record_type: type[Record]) -> Record | None:

@@ -1,4 +1,4 @@
-"""Keeps ``export_path`` at the newest revision, with the site's present input transform."""
+"""Keeps ``export_path`` at the selected revision, with the site's present input transform."""
 
 import asyncio
 import glob
@@ -47,7 +47,8 @@ class ExportWriter:
     def _write_export(self, revision: ExportedRevision, path: Path) -> None:
         directory, settings, (config, assets, weights, layout, metadata) = self._directory, self._settings, revision
         transform = load_input_transform(directory, settings, config, assets.stem)
-        inputs = metadata, layout, [None if part is None else part.tobytes() for part in vars(transform).values()]
+        arrays = [None if part is None else part.tobytes() for part in (transform.frame_offset, transform.action_map)]
+        inputs = metadata, layout, arrays, transform.camera
         if inputs != self._written_inputs:
             export = build_site_export(directory, settings, config, assets, weights, layout, transform, metadata)
             # A controller may reload the file whenever it changes, so a restart does not replace an equal one.

@@ -1,6 +1,6 @@
-"""The private step between the stem and the model: a site's training, scores and exports all take it.
+"""The private steps between the logs and the model: a site's training, scores and exports all take them.
 
-It centers the frames and rotates the actions. Neither the offset nor the map leaves the site, except in its exports.
+It adapts the cameras, centers the frames and rotates the actions. None of that leaves the site, except in its exports.
 """
 
 import threading
@@ -12,13 +12,16 @@ import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.centering import compute_frame_offset, shift_frames, shift_transitions
+from coframe.datasets import LogOptions
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import Int16Array
+from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.action_rotation import ActionMap, map_episodes, map_transitions
-from coframe.site.evaluation_files import StoredFrameOffset, load_record, save_record
+from coframe.site.camera_adapter import CameraAdapter
+from coframe.site.evaluation_files import StoredCameraAdapter, StoredFrameOffset, load_record, save_record
 from coframe.site.settings import SiteSettings
 
 OFFSET_SAMPLE_COUNT = 4096
@@ -33,6 +36,8 @@ _update_lock = threading.Lock()  # Training and scoring both update the stored o
 class InputTransform:
     frame_offset: Int16Array | None = None  # None before format version 5, whose models were trained without one.
     action_map: ActionMap | None = None
+    # It is a part of the site's stem, so features already have it. The other two fields belong to those features.
+    camera: CameraAdapter | None = None
 
     def transform_episodes(self, episodes: Episodes) -> Episodes:
         if self.frame_offset is not None:
@@ -49,28 +54,66 @@ def is_centered(config: PoolConfig) -> bool:
     return get_round_format(config.version).combining.centers_frames
 
 
-def _hash_inputs(settings: SiteSettings, config: PoolConfig) -> str:
+def _hash_inputs(settings: SiteSettings, config: PoolConfig, camera: CameraAdapter | None) -> str:
     """Cover what decides the features of a frame. New recordings replace the offset through its error."""
     options = settings.logs
     cameras = options.camera, list(options.camera_rename.items()), options.swap_red_blue
-    return hash_bytes(msgspec.json.encode((config.assets.digest, cameras)))
+    return hash_bytes(msgspec.json.encode((config.assets.digest, cameras, camera)))
 
 
-def load_frame_offset(directory: Path, settings: SiteSettings, config: PoolConfig) -> Int16Array | None:
+def list_motion_options(options: LogOptions) -> list[object]:
+    """Return the options that change how an action moves the image."""
+    selection = options.camera, options.action, options.action_field, options.action_names
+    return [selection, sorted(options.rename.items()) + list(options.camera_rename.items()), options.action_scale]
+
+
+def _hash_camera_inputs(settings: SiteSettings, stem: Stem) -> str:
+    options = *list_motion_options(settings.logs), settings.logs.swap_red_blue
+    return hash_bytes(msgspec.json.encode((hash_bytes(stem.frame_projection.tobytes()), options)))
+
+
+def can_adapt_camera(settings: SiteSettings, stem: Stem) -> bool:
+    """Before a pretrained encoder, each of the fit's evaluations would have to run that encoder."""
+    return settings.camera_adapter and stem.encoder is None
+
+
+def load_camera_record(directory: Path, settings: SiteSettings, stem: Stem) -> StoredCameraAdapter | None:
+    stored = load_record(directory, StoredCameraAdapter) if can_adapt_camera(settings, stem) else None
+    return stored if stored and stored.inputs_hash == _hash_camera_inputs(settings, stem) else None
+
+
+def load_camera_adapter(directory: Path, settings: SiteSettings, stem: Stem) -> CameraAdapter | None:
+    return stored.adapter if (stored := load_camera_record(directory, settings, stem)) else None
+
+
+def save_camera_adapter(
+    directory: Path, settings: SiteSettings, stem: Stem, revision: int, adapter: CameraAdapter | None
+) -> None:
+    save_record(directory, StoredCameraAdapter(_hash_camera_inputs(settings, stem), revision, adapter))
+
+
+def load_frame_offset(
+    directory: Path, settings: SiteSettings, config: PoolConfig, camera: CameraAdapter | None = None
+) -> Int16Array | None:
     """Return the offset that the site scores and exports with, or None if it has none for ``config``."""
     stored = load_record(directory, StoredFrameOffset) if is_centered(config) else None
-    if stored is None or stored.inputs_hash != _hash_inputs(settings, config):
+    if stored is None or stored.inputs_hash != _hash_inputs(settings, config, camera):
         return None
     return np.array(stored.values, np.int16)
 
 
 def select_frame_offset(
-    directory: Path, settings: SiteSettings, config: PoolConfig, assets: PoolAssets, frames: Int16Array
+    directory: Path,
+    settings: SiteSettings,
+    config: PoolConfig,
+    assets: PoolAssets,
+    frames: Int16Array,
+    camera: CameraAdapter | None = None,
 ) -> Int16Array | None:
     """Return the stored offset if it fits ``frames`` [frame, feature], and otherwise their own."""
     if not is_centered(config):
         return None
-    stored, fitted = load_frame_offset(directory, settings, config), compute_frame_offset(assets, frames)
+    stored, fitted = load_frame_offset(directory, settings, config, camera), compute_frame_offset(assets, frames)
     if stored is None:
         return fitted
     variance = frames.var(axis=0, dtype=np.float32).sum()
@@ -79,11 +122,16 @@ def select_frame_offset(
 
 
 def update_frame_offset(
-    directory: Path, settings: SiteSettings, config: PoolConfig, assets: PoolAssets, frames: Int16Array
+    directory: Path,
+    settings: SiteSettings,
+    config: PoolConfig,
+    assets: PoolAssets,
+    frames: Int16Array,
+    camera: CameraAdapter | None = None,
 ) -> None:
     with _update_lock:
-        offset = select_frame_offset(directory, settings, config, assets, frames)
+        offset = select_frame_offset(directory, settings, config, assets, frames, camera)
         if offset is not None:
-            record = StoredFrameOffset(_hash_inputs(settings, config), tuple(offset.tolist()))
+            record = StoredFrameOffset(_hash_inputs(settings, config, camera), tuple(offset.tolist()))
             if record != load_record(directory, StoredFrameOffset):
                 save_record(directory, record)

@@ -27,7 +27,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment
 from coframe.site.advice import get_advice
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
-from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, InputTransform, is_centered
+from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, InputTransform, is_centered, load_camera_record
 from coframe.site.local_gates import predict_refusal
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.scene_differences import remove_scene_differences
@@ -153,12 +153,15 @@ class LogContributor(Contributor):
     def create_model(self, config: PoolConfig, assets: PoolAssets, revision: int, weights: Int32Array) -> SiteModel:
         source = self.logs.select_stem(assets.stem, config)
         layout = self.logs.resolve_layout(assets.stem)
-        return SiteModel(self._directory, self._settings, source, layout, config, assets, revision, weights)
+        inputs = self._directory, self._settings, source, layout
+        return SiteModel(*inputs, config, assets, revision, weights, camera=self.logs.camera)
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         self.logs.select_stem(job.assets.stem, job.config)
         self.logs.reference = job.assets.validation
         self.fit_thread_count(len(job.base_weights))
+        if self._is_daemon:
+            self._initialize_camera(job)
         if self._settings.fixed_frame:
             self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
         with self._suspend_background():
@@ -169,6 +172,16 @@ class LogContributor(Contributor):
             advice = get_advice(warning.reason)
             logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
         return replace(contribution, warning=warning, transition_count=self.logs.sampled_transition_count)
+
+    def _initialize_camera(self, job: TrainingJob) -> None:
+        """Check the view before a site's first delta. Later checks run in the background."""
+        try:
+            model = self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights)
+            if load_camera_record(self._directory, self._settings, job.assets.stem) is None:
+                model.update_camera()
+                self.logs.reload_camera()
+        except (CoframeError, OSError) as error:
+            logger.warning("the input transform was not updated", cause=str(error))
 
     def _cast_vote(self, job: TrainingJob) -> bool | UnsetType:
         if not self._is_daemon:

@@ -22,11 +22,12 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.gate_config import MIN_ACTION_GAP
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
+from coframe.site.camera_adapter import CameraAdapter, apply_camera_adapter
 from coframe.site.clip_scores import measure_clips
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.export_files import check_export_packages, write_export
-from coframe.site.input_transform import InputTransform, is_centered, load_frame_offset
+from coframe.site.input_transform import InputTransform, is_centered, load_camera_adapter, load_frame_offset
 from coframe.site.manifest import read_manifest
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME, keep_action_positions, open_other_logs
@@ -52,6 +53,7 @@ class RevisionScore:
     is_sample: bool
     one_step_standard_error: float | None  # 0 unless ``is_sample``. None for a sample of one clip.
     five_step_standard_error: float | None
+    has_camera_adapter: bool  # Every ratio includes it.
 
 
 @dataclass(frozen=True)
@@ -91,19 +93,20 @@ async def evaluate_revisions(
     if unknown := [number for number in numbers if not 0 <= number <= head.number]:
         raise CoframeError(f"revision {unknown[0]} does not exist; the pool has revisions 0 to {head.number}")
 
-    def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[ClipSample, bool]:
+    def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[ClipSample, bool, CameraAdapter | None]:
         with ExitStack() as stack:
             if uses_held_out:
                 site_logs = stack.enter_context(closing(SiteLogs(directory, settings, round_config=round_config)))
-                source = site_logs.select_stem(assets.stem, config)
+                source, camera = site_logs.select_stem(assets.stem, config), site_logs.camera
             else:
                 logs, manifest = open_other_logs(directory, settings, read_manifest(directory))
                 logs = keep_action_positions(logs, assets.stem, manifest)
-                stem = isolate_encoder(assets.stem)
+                camera = load_camera_adapter(directory, settings, assets.stem)
+                stem = isolate_encoder(apply_camera_adapter(assets.stem, camera))
                 source = stack.enter_context(
                     closing(LogSource(logs, stem, thread_count=settings.select_thread_count()))
                 )
-            return source.sample_clips(max_window_count, EVALUATION_SEED), source.held_out_episode_count > 0
+            return source.sample_clips(max_window_count, EVALUATION_SEED), source.held_out_episode_count > 0, camera
 
     scores, samples, cache = [], {}, PoolCache()
     round_config = await find_round_config(pool)
@@ -113,7 +116,7 @@ async def evaluate_revisions(
         assets = await cache.get_assets(pool, config.assets)
         if config.assets not in samples:
             samples[config.assets] = sample_logs(config, assets)
-        sample, is_held_out = samples[config.assets]
+        sample, is_held_out, camera = samples[config.assets]
         try:
             weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
         except RefusalError as error:
@@ -121,9 +124,10 @@ async def evaluate_revisions(
                 raise
             logger.warning("a revision is left out, because the pool no longer has its weights", revision=number)
             continue
-        action_map = load_action_map(directory, settings, assets.stem) if is_held_out or not uses_held_out else None
+        uses_rotation = is_held_out or not uses_held_out
+        action_map = load_action_map(directory, settings, assets.stem, camera) if uses_rotation else None
         # The site's offset applies to its own logs, as in its exports. Other logs can show another scene.
-        offset = None if is_other_data else load_frame_offset(directory, settings, config)
+        offset = None if is_other_data else load_frame_offset(directory, settings, config, camera)
         if offset is None and is_centered(config):
             offset = compute_frame_offset(assets, np.concatenate([clip.frame_features for clip in sample.clips]))
         ratios = measure_clips(config.model, weights, sample, InputTransform(offset, action_map))
@@ -143,6 +147,7 @@ async def evaluate_revisions(
                 len(sample.clips) < sample.total_clip_count,
                 ratios.one_step.standard_error,
                 ratios.five_step.standard_error,
+                camera is not None,
             )
         )
     return scores
@@ -178,7 +183,9 @@ async def write_tuned_revision(
     ):
         source = logs.select_stem(assets.stem, config)
         layout = logs.resolve_layout(assets.stem)
-        model = SiteModel(directory, settings, source, layout, config, assets, revision.number, weights)
+        model = SiteModel(
+            directory, settings, source, layout, config, assets, revision.number, weights, camera=logs.camera
+        )
         if source.held_out_episode_count:  # Otherwise `fine_tune` fails at once.
             source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
         tuned = model.fine_tune()

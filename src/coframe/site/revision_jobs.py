@@ -36,6 +36,7 @@ def record_score(model: SiteModel) -> ScoreHistory:
             model.sample_hash, model.compute_score()
         )
     save_record(model.directory, history)
+    model.update_camera()  # Last, because it compares with the rotation, and a change leaves ``model`` outdated.
     return history
 
 
@@ -49,10 +50,9 @@ class RevisionJobs:
         self._reporting = LatestJobRunner("the error report was not sent")
         self._tuning = LatestJobRunner("the tuned export was not updated")
 
-    def submit_revision(self, model: SiteModel, pool_id: str, revision_hash: str, may_report: bool) -> None:
+    def submit_scoring(self, model: SiteModel, may_report: bool) -> None:
         """``model.weights`` must not change afterwards. ``may_report`` is false while the site declines rounds."""
         self._scoring.submit_job(partial(self._score_revision, model, may_report))
-        self.submit_tuning(model, pool_id, revision_hash)
 
     def submit_tuning(self, model: SiteModel, pool_id: str, revision_hash: str) -> None:
         if (path := model.settings.tuned_export_path) is not None:

@@ -15,7 +15,7 @@ from coframe.datasets import LogOptions
 from coframe.datasets.options import SamplingWeights
 from coframe.datasets.store import parse_source
 from coframe.protocol.config_files import ConfigError, convert_config, read_toml
-from coframe.protocol.encoding import PositiveCount
+from coframe.protocol.encoding import Count, PositiveCount
 from coframe.site.disclosure_policy import LIMIT_FLOORS, DisclosurePolicy, LimitPins, PinnedLimits
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
@@ -33,7 +33,9 @@ class SiteSettings(msgspec.Struct, frozen=True):
     rescan_interval_h: PositiveNumber = 24.0
     fixed_frame: bool = False
     action_rotation: bool = True
+    camera_adapter: bool = True
     export_path: Path | None = None
+    export_revision: Count | Literal["newest", "improving"] = "newest"  # Also the start of the tuned export.
     # Off by default: it costs about 8 rounds of training for each revision. It lowers the ratio by about a third,
     # and by far more under an unlike camera. Set it where a controller loads the model (journal/site-adaptation.md).
     tuned_export_path: Path | None = None

@@ -10,6 +10,7 @@ from coframe.formats.growth import fit_assets
 from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.camera_adapter import apply_camera_adapter
 from coframe.site.input_layout import InputLayout, adapt_stem
 from coframe.site.input_transform import InputTransform, is_centered
 from coframe.site.settings import SiteSettings
@@ -42,12 +43,15 @@ def build_site_export(
     model, metadata = config.model, {**metadata, "frame": "pool"}
     if transform.frame_offset is not None:
         metadata["frames"] = "centered"
+    if transform.camera is not None:
+        metadata["camera"] = "adapted"
     if transform.action_map is not None:
         metadata["actions"] = "rotated"
     if settings.fixed_frame:
         alignment = align_to_site_frame(directory, model, fit_assets(config, assets), weights)
         weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
-    stem = assets.stem if layout is None else adapt_stem(assets.stem, layout, settings.logs)
+    stem = apply_camera_adapter(assets.stem, transform.camera)
+    stem = stem if layout is None else adapt_stem(stem, layout, settings.logs)
     mean_frame = assets.mean_frame if is_centered(config) else None
     content = export_model(model, stem, weights, metadata, transform.action_map, mean_frame, transform.frame_offset)
     return Export(content, metadata)

@@ -14,7 +14,6 @@ import numpy as np
 import structlog
 from msgspec.structs import replace
 
-from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
 from coframe.concurrency.background import BackgroundGate
 from coframe.datasets import LogError, Logs, LogSource
@@ -23,21 +22,22 @@ from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.held_out import HeldOutSplit
 from coframe.datasets.progress import use_checkpoint
 from coframe.datasets.reader import StoreUnavailableError
-from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions
-from coframe.model.layout import get_parameter_count
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.variety import check_variety
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.camera_adapter import CameraAdapter, apply_camera_adapter
 from coframe.site.declaration import commit_manifest, load_settings
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.input_layout import InputLayout
+from coframe.site.input_transform import load_camera_adapter
 from coframe.site.log_usage import LogUsage, load_log_usage, save_log_usage
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
+from coframe.site.model_limits import compute_round_size
 from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.site.site_inputs import (
     CACHE_DIRECTORY_NAME,
@@ -59,14 +59,6 @@ _STOP_POLL_INTERVAL_S = 0.05
 _ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 
 logger = structlog.get_logger()
-
-
-def _compute_round_size(config: PoolConfig) -> int:
-    round_format = get_round_format(config.version)
-    if not round_format.is_trainable:
-        return 0
-    trace_size = get_trace_size(config.model, config.recipe, config.audit)
-    return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
 
 
 class _Index(NamedTuple):
@@ -130,6 +122,7 @@ class SiteLogs:
         self._source: LogSource | None = None
         self._stem: Stem | None = None
         self._isolated_stem: Stem | None = None  # Outlives each source, so that all use one encoder process.
+        self.camera: CameraAdapter | None = None  # That of `_isolated_stem`.
         self._config: PoolConfig | None = None
         self._index_cache = create_index_cache(directory, settings)
         self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
@@ -176,6 +169,7 @@ class SiteLogs:
         """Start a rescan, or take its result. Only small logs are waited for, and only briefly."""
         if self._config is not None:  # Other files can have filled the disk, on which the next round cannot start.
             self._limit_caches(self._config)
+        self.reload_camera()
         self._finish_rescan()
         self._save_usage()
         is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
@@ -188,6 +182,13 @@ class SiteLogs:
             self._rescan = _Rescan(partial(self._run_rescan, index, source))
             self._rescan.thread.join(RESCAN_TIMEOUT_S if index.logs.listing.is_complete else 0)
             self._finish_rescan()
+
+    def reload_camera(self) -> None:
+        """Replace the source if the stored camera adapter has changed. No round may be sampling."""
+        stem, config = self._stem, self._round_config or self._config
+        if stem and config and self.camera != load_camera_adapter(self._directory, self._settings, stem):
+            self.close()
+            self.prepare_sample(stem, config)
 
     def _run_rescan(self, index: _Index, source: LogSource, rescan: _Rescan) -> None:
         fingerprint = index.catalog.derive_fingerprint()
@@ -295,7 +296,9 @@ class SiteLogs:
             self._limit_caches(config)
         if self._source is None or stem is not self._stem:
             self.close()
-            self._isolated_stem = isolated_stem = isolate_encoder(stem, self._isolated_stem)
+            self.camera = load_camera_adapter(self._directory, self._settings, stem)
+            adapted_stem = apply_camera_adapter(stem, self.camera)
+            self._isolated_stem = isolated_stem = isolate_encoder(adapted_stem, self._isolated_stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             self._split_min_count = self._compute_required_count(self._round_config or self._config)
@@ -332,7 +335,7 @@ class SiteLogs:
     def _limit_caches(self, config: PoolConfig) -> None:
         """Leave room for the rounds of ``config``, both within ``max_disk_gb`` and on the file system."""
         max_size = int(self._settings.max_disk_gb * 1e9)
-        reserved_size = _ROUND_SIZE_FACTOR * _compute_round_size(config)
+        reserved_size = _ROUND_SIZE_FACTOR * compute_round_size(config)
         free_size = max(0, max_size - reserved_size)
         index_size = min(free_size, int(MAX_INDEX_SHARE * max_size))
         # The features are evicted first: they are far larger than the index.

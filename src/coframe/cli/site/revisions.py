@@ -95,6 +95,8 @@ def compare_revisions(
     if last.is_held_out and not settings.logs.held_out:
         click.echo("The score is approximate: an edited copy of a held-out episode can be among the training episodes.")
     click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
+    if last.has_camera_adapter:
+        click.echo("The frames pass through the site's camera adapter, as in its deltas and exports.")
     if any(score.measure == "latent" for score in scores):
         click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")
     if revisions := [score.revision for score in scores if score.ignores_actions]:

@@ -1,0 +1,83 @@
+"""``export_revision`` pins a site's exports, or keeps them from getting worse."""
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.model.layout import initialize_weights
+from coframe.model.world_model import WorldModel
+from coframe.protocol.blobs import BlobKind
+from coframe.protocol.config_files import ConfigError
+from coframe.site.declaration import load_settings
+from coframe.site.export_selection import SELECTED_WEIGHTS_FILE_NAME
+from coframe.site.site_model import SiteModel
+from tests.site.conftest import MODEL
+from tests.site.test_agent import run_audited_round
+from tests.site.test_commands import run_command
+from tests.site.view_logs import write_view_logs
+
+pytestmark = pytest.mark.slow
+
+
+def read_revision(path):
+    return int(WorldModel.load(path).metadata["revision"]) if path.exists() else None
+
+
+async def test_pinned_revision_is_awaited_and_outlives_the_pools_copy(pool, site_directory, tmp_path):
+    paths = {"export_path": tmp_path / "model", "tuned_export_path": tmp_path / "tuned"}
+    await run_audited_round(pool, site_directory, export_revision=2, **paths)
+    assert list(map(read_revision, paths.values())) == [None, None]
+    assert "export_revision is 2, but the newest revision is 1" in await run_command(
+        "site", "status", "-d", site_directory
+    )
+    pool.publish_revisions(2)
+    await run_audited_round(pool, site_directory, export_revision=2, **paths)
+    assert list(map(read_revision, paths.values())) == [2, 2]
+    assert "export_revision" not in await run_command("site", "status", "-d", site_directory)
+    del pool.blobs[pool.revisions[2].weights.digest]
+    paths["export_path"].unlink()
+    await run_audited_round(pool, site_directory, export_revision=2, **paths)
+    assert read_revision(paths["export_path"]) == 2
+    await run_audited_round(pool, site_directory, **paths)
+    assert list(map(read_revision, paths.values())) == [6, 6]
+    assert not (site_directory / SELECTED_WEIGHTS_FILE_NAME).exists()
+
+
+async def test_improving_export_skips_worse_revisions_across_restarts(pool, site_directory, tmp_path, monkeypatch):
+    ratios, path = {0: 0.9, 1: 0.5, 2: 0.7, 3: 0.6, 4: 0.5, 5: 0.8, 6: 0.9}, tmp_path / "model"
+    monkeypatch.setattr(SiteModel, "measure_held_out_ratio", lambda model: ratios[model.revision])
+    exported = []
+    for _ in range(5):
+        await run_audited_round(pool, site_directory, export_path=path, export_revision="improving")
+        exported.append(read_revision(path))
+    assert exported == [1, 1, 1, 4, 4]
+
+
+async def test_improving_export_refuses_a_damaged_model(pool, site_directory, tmp_path, monkeypatch):
+    def create_damaged_revision(*arguments, create_revision=pool._create_revision):
+        damaged = 3 * initialize_weights(MODEL, 2) + (1 << 18)
+        return replace(create_revision(*arguments), weights=pool.add_blob(damaged.tobytes(), BlobKind.REVISION))
+
+    settings = {"export_path": (path := tmp_path / "model"), "export_revision": "improving"}
+    await run_audited_round(pool, site_directory, **settings)
+    exported = read_revision(path)
+    monkeypatch.setattr(pool, "_create_revision", create_damaged_revision)
+    await run_audited_round(pool, site_directory, **settings)
+    assert read_revision(path) == exported
+    assert "not exported" not in await run_command("site", "status", "-d", site_directory)
+
+
+async def test_improving_export_stays_without_held_out_episodes(pool, site_directory, tmp_path):
+    settings = {"export_path": (path := tmp_path / "model"), "export_revision": "improving"}
+    settings["data"] = write_view_logs(tmp_path / "small.hdf5", 1, 7)
+    for _ in range(2):
+        await run_audited_round(pool, site_directory, **settings)
+    assert read_revision(path) == 1
+    assert "has no held-out episode" in await run_command("site", "status", "-d", site_directory)
+
+
+@pytest.mark.parametrize("value", ['"best"', "-1"])
+def test_other_choice_is_refused(site_directory, value):
+    path = site_directory / "site.toml"
+    path.write_text(f"export_revision = {value}\n{path.read_text()}")
+    with pytest.raises(ConfigError, match="export_revision"):
+        load_settings(site_directory)
