@@ -7,6 +7,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,7 +15,18 @@ import numpy as np
 import pytest
 from structlog.testing import capture_logs
 
-from coframe.datasets import LogError, LogOptions, catalog, discovery, hdf5, listing, open_logs, progress
+from coframe.datasets import (
+    LogError,
+    LogOptions,
+    LogSource,
+    catalog,
+    discovery,
+    hdf5,
+    listing,
+    open_logs,
+    progress,
+    read_public_data,
+)
 from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.listing import draw_listing
@@ -25,7 +37,7 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME
 from coframe.site.site_logs import SiteLogs
-from tests.logs import bag_writers
+from tests.logs import bag_writers, two_arms
 from tests.logs.indexed_writers import (
     FRAME_SIZE,
     decode_frame_ids,
@@ -33,6 +45,7 @@ from tests.logs.indexed_writers import (
     write_v2_episode,
     write_v3_file,
 )
+from tests.logs.test_changed_logs import write_legacy_sides
 from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides
 from tests.logs.writers import write_random_logs
 
@@ -142,6 +155,33 @@ def test_episodes_keep_the_sides_that_they_got_while_the_logs_were_small(tmp_pat
     with open_source(tmp_path) as source:
         assert collect_training_frames(source, 5) <= training
         assert source.held_out_episode_count == 0 or collect_frames(source.sample_held_out(10**6, 5, b"")) <= held_out
+
+
+def test_episodes_that_release_0_3_held_out_stay_held_out_in_every_batch(tmp_path, monkeypatch):
+    write_random_logs(tmp_path / "logs/a.hdf5", 120, FRAME_COUNT)
+    write_legacy_sides(tmp_path, names := {f"demo_{index}" for index in range(0, 120, 3)})
+    lower_limits(monkeypatch, 30)
+    with open_source(tmp_path) as source:
+        training = collect_training_frames(source, 5)
+        for batch in (source.batch, source._latest_batch):
+            assert batch.is_held_out.tolist() == [episode.name in names for episode in batch.logs.episodes]
+            assert 0 < batch.logs.episode_count < 60
+    assert 40 * FRAME_COUNT < len(training) <= 80 * FRAME_COUNT
+
+
+def test_episodes_in_another_unit_end_the_use_of_new_batches(tmp_path):
+    two_arms.write_logs(tmp_path / "public", range(16))
+    options = LogOptions(camera="top", frame_size=(4, 4), frame_stride=1)
+    stem = read_public_data(open_logs(tmp_path / "public", options), CONFIG.model)[1]
+    for index in range(6):
+        two_arms.write_logs(tmp_path / f"logs/{index}", range(100 + 2 * index, 102 + 2 * index))
+    two_arms.write_logs(tmp_path / "degrees", range(200, 202), factor=180 / np.pi)
+    batches = iter([tmp_path / "degrees", tmp_path / "logs"])
+    first = open_logs(replace(open_logs(tmp_path / "logs/0", options).listing, has_all_listed=False), options)
+    with closing(LogSource(first, stem, index_batch=lambda: open_logs(next(batches), options))) as source:
+        for seed in (b"first", b"second"):  # After the mismatch, a batch that passes the checks is not trusted either.
+            assert source.fill_cache(10**6, seed) == source.transition_count
+        assert "no further episodes are used" in source.refill_problem and "times the pool's" in source.refill_problem
 
 
 def test_named_episodes_are_in_the_evaluation_batch_and_never_trained_on(tmp_path, logs_directory, monkeypatch):

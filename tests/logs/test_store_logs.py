@@ -63,7 +63,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         proxy.targets.append(self.path)
         fault = ("status", "close", "cut")[proxy.fault_count % 3] if is_failing else None
         proxy.fault_count += fault is not None
-        if fault == "status":
+        if self.path.endswith("forbidden.hdf5"):
+            self.send_error(403)
+        elif fault == "status":
             self.send_error(503)
         elif fault != "close" and not (fault and self.command == "HEAD"):
             with closing(http.client.HTTPConnection(proxy.target)) as connection, suppress(ConnectionError):
@@ -236,6 +238,14 @@ def test_hdf5_link_in_a_store_is_named_and_not_followed(tmp_path, server, proxy)
         file["data/demo_1"] = h5py.ExternalLink(str(tmp_path / "other.hdf5"), "data/demo_0")
     logs = open_logs(upload_directory(server, path.parent))
     assert logs.episode_count == 1 and "must hold its own datasets" in logs.unreadable[0]
+
+
+def test_forbidden_object_is_named_and_costs_no_other(tmp_path, server, proxy):
+    for seed, name in enumerate(("a", "forbidden")):
+        writers.write_random_logs(tmp_path / f"logs/{name}.hdf5", 2, seed=seed)
+    with closing(SiteLogs(tmp_path, SiteSettings(upload_directory(server, tmp_path / "logs")))) as site_logs:
+        logs = site_logs.select_stem(STEM, CONFIG).logs
+    assert logs.episode_count == 2 and "forbidden.hdf5" in logs.unreadable[0] and "403" in logs.unreadable[0]
 
 
 def test_commands_take_urls(tmp_path, server, proxy):

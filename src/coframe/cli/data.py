@@ -8,6 +8,7 @@ from typing import Any
 import click
 
 from coframe.cli.log_options import build_log_options
+from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
 from coframe.concurrency.resources import count_available_cores
@@ -24,6 +25,7 @@ def _create_workers() -> Workers:
 
 
 def inspect_logs(path: Path, check: str, as_json: bool, **log_arguments: Any) -> None:
+    configure_logging()
     with _create_workers() as workers:
         logs = open_logs(path, build_log_options(log_arguments), allow_any_camera=True, workers=workers)
         if check != "none":
@@ -37,6 +39,7 @@ def inspect_logs(path: Path, check: str, as_json: bool, **log_arguments: Any) ->
 
 
 def preview_logs(path: Path, output_directory: Path, as_json: bool, **log_arguments: Any) -> None:
+    configure_logging()
     with _create_workers() as workers:
         logs = open_logs(path, build_log_options(log_arguments), allow_any_camera=True, workers=workers)
     from coframe.datasets.preview import write_preview  # Needs the optional packages, for which `open_logs` checks.

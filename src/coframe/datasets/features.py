@@ -12,16 +12,19 @@ from coframe.datasets.clips import ClipFeatures, ClipKey, ClipReader
 from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files
 from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.reader import require_store
+from coframe.datasets.store import parse_source
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 
 _CLIP_KEY = struct.Struct("<QQ")
+_MAX_CONSECUTIVE_STALE_COUNT = 256  # Bounds the work after all files were replaced.
 
 
 class _CachedClip(NamedTuple):
     features: ClipFeatures
     episode_version: bytes
     action_keys: dict[str, tuple[str, ...]]  # By format family.
+    path: Path  # Of the recording.
     files: Sequence[Path]
     files_version: bytes
 
@@ -38,8 +41,7 @@ class FeatureReader:
         """`check_episode` raises LogError if the files no longer hold the one episode that it is given."""
         self.reader, self._stem, self._cache, self._check_episode = reader, stem, cache, check_episode
         logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
-        sources = [str(source.absolute()) for source in logs.listing.sources]
-        inputs = sources, logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
+        inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
         self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count, is_held_out)
 
     def _has_action_keys(self, clip: _CachedClip) -> bool:
@@ -51,8 +53,9 @@ class FeatureReader:
             files_version = describe_files(files := episode.source.reader.list_files(episode.location))
             clip = self.reader.read_clip(clip_index, on_frame)
             self._check_episode(table)  # The files can change during the read.
-            action_keys = self.reader.logs.selection.action_keys
-            return _CachedClip(ClipFeatures.from_clip(clip, self._stem), version, action_keys, files, files_version)
+            features, action_keys = ClipFeatures.from_clip(clip, self._stem), self.reader.logs.selection.action_keys
+            path = parse_source(episode.path).absolute()
+            return _CachedClip(features, version, action_keys, path, files, files_version)
 
         def is_current(clip: _CachedClip) -> bool:
             return clip.episode_version == version and self._has_action_keys(clip)
@@ -77,9 +80,17 @@ class FeatureReader:
 
     def iterate_earlier_clips(self) -> Iterator[tuple[ClipKey, ClipFeatures]]:
         """Yield the cached clips of any batch whose files are unchanged, newest first. They need no index."""
-        for key in reversed(self._list_keys()):
-            clip = self._cache and self._cache.load_value(key, b"")
+
+        def is_current(clip: _CachedClip) -> bool:
+            if not (any(map(clip.path.is_relative_to, sources)) and self._has_action_keys(clip)):
+                return False
             with require_store():
-                is_current = clip and self._has_action_keys(clip) and describe_files(clip.files) == clip.files_version
-            if clip and is_current:
+                return describe_files(clip.files) == clip.files_version
+
+        sources, stale_count = [source.absolute() for source in self.reader.logs.listing.sources], 0
+        for key in reversed(self._list_keys()):
+            if self._cache and (clip := self._cache.load_value(key, b"")) and is_current(clip):
+                stale_count = 0
                 yield _CLIP_KEY.unpack(key[KEY_SIZE:]), clip.features
+            elif (stale_count := stale_count + 1) == _MAX_CONSECUTIVE_STALE_COUNT:
+                return

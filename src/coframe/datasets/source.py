@@ -77,7 +77,7 @@ class LogSource:
         self.logs, self.adjustments = self.batch.logs, self.batch.adjustments
         self.transition_count = self.batch.estimate_transition_count()  # If none is dropped, unreadable or repeated.
         self._index_batch = None if logs.listing.is_complete else index_batch
-        self.latest_batch = self.batch
+        self._latest_batch = self.batch
         self.refill_problem: str | None = None  # Why no new transitions, or only those of `batch`, are loaded.
         self._has_failed_batch = False
         self._held_out_sample: tuple[tuple[int, int, bytes], Episodes] | None = None
@@ -90,6 +90,13 @@ class LogSource:
     def has_changed_episodes(self) -> bool:
         """Whether some episodes are skipped until the logs are listed and indexed again."""
         return self.batch.has_changed_episodes or self._has_failed_batch
+
+    def summarize_left_out(self) -> list[str]:
+        """Return the lines of the first batch, and of the latest one if the logs are sampled."""
+        if self.logs.listing.is_complete:
+            return self.logs.findings.summarize_left_out()
+        samples = dict.fromkeys((self.batch, self._latest_batch))
+        return [f"in a sample: {line}" for batch in samples for line in batch.logs.findings.summarize_left_out()]
 
     @property
     def frame_stride(self) -> int:
@@ -282,8 +289,8 @@ class LogSource:
         """Return None if the source has only its first batch. After a mismatch, no other is trusted."""
         try:
             if self._index_batch is not None:
-                self.latest_batch = EpisodeBatch(self._index_batch(), self._settings, BatchScope.TRAINING)
-                return self.latest_batch
+                self._latest_batch = EpisodeBatch(self._index_batch(), self._settings, BatchScope.TRAINING)
+                return self._latest_batch
         except StoreUnavailableError:
             raise
         except MismatchError as error:

@@ -158,8 +158,8 @@ class StorePath(PosixPath):
     def is_absolute(self) -> bool:
         return self.parts[:1] == ("s3:",)
 
-    def send_request(self, request: Callable[["S3Store"], T]) -> T:
-        """Raises FileNotFoundError, or OSError with EIO after any other failure, which `FailedRequests` counts."""
+    def send_request(self, request: Callable[["S3Store"], T], is_object: bool = False) -> T:
+        """Raises FileNotFoundError, PermissionError for one object, or an OSError that `FailedRequests` counts."""
         variables = tuple(sorted(item for item in os.environ.items() if item[0].startswith("AWS_") and item[1]))
         store = _create_store(self.parts[1], variables)
         try:
@@ -167,6 +167,10 @@ class StorePath(PosixPath):
         except FileNotFoundError:
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self)) from None
         except Exception as error:
+            if is_object and type(error).__name__ == "PermissionDeniedError":
+                # If the credentials still permit a listing, this object is forbidden or archived. No retry helps.
+                self.send_request(lambda store: next(store.list(self.key, chunk_size=1), None))
+                raise PermissionError(errno.EACCES, _summarize_error(error)) from error
             _statuses.set_value(self, (0.0, None))  # The object may have been replaced.
             FailedRequests.latest_cause = f"a request for {self} failed: {_summarize_error(error)}"
             FailedRequests.count += 1
@@ -175,7 +179,7 @@ class StorePath(PosixPath):
     def _fetch_status(self) -> ObjectStatus | None:
         if self.key:
             try:
-                return _convert_status(self.send_request(lambda store: store.head(self.key)))
+                return _convert_status(self.send_request(lambda store: store.head(self.key), is_object=True))
             except FileNotFoundError:
                 pass
         return ObjectStatus(stat.S_IFDIR) if next(self.list_objects(), None) or not self.key else None
@@ -250,7 +254,7 @@ class StoreFile(io.RawIOBase):
             return data
 
         if (data := _ranges.get_value(key := (self.name, self._status, start, stop))) is None:
-            _ranges.set_value(key, data := self._path.send_request(fetch_bytes))
+            _ranges.set_value(key, data := self._path.send_request(fetch_bytes, is_object=True))
         return data
 
     def read_range(self, start: int, stop: int) -> bytes:

@@ -172,6 +172,8 @@ class SiteLogs:
         self.reload_camera()
         self._finish_rescan()
         self._save_usage()
+        if self._is_daemon and self._source is not None and not self._source.logs.listing.is_complete:
+            save_left_out(self._directory, self._source.summarize_left_out())
         is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
         if (index := self._index) is None or (source := self._source) is None:
             if is_due:
@@ -316,7 +318,7 @@ class SiteLogs:
         resolved = record_inputs(index.manifest, source, settings.logs, stem if self._is_daemon else None)
         self._layout, self._index = resolved.layout, index._replace(manifest=resolved)
         if self._is_daemon:
-            save_left_out(directory, source.logs.findings.summarize_left_out())
+            save_left_out(directory, source.summarize_left_out())
         elif stored.layout is not None or not has_same_sources(settings, load_settings(directory)):
             return
 

@@ -72,7 +72,7 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
     if not is_dry_run:
         manifest = commit_manifest(directory, apply_edit)
         if source is not None:
-            save_left_out(directory, source.logs.findings.summarize_left_out())
+            save_left_out(directory, source.summarize_left_out())
         if versions.edited_declaration is None and declaration is not None:
             restore_settings_file(directory, declaration, manifest.network)
     if as_json:

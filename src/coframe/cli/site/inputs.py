@@ -9,7 +9,7 @@ import click
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
-from coframe.datasets import Logs, LogSource
+from coframe.datasets import LogError, Logs, LogSource
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.pool_config import PoolConfig
@@ -32,11 +32,17 @@ async def match_pool_inputs(
     pool: PoolClient, config: PoolConfig, logs: Logs, manifest: Manifest, policy: DisclosurePolicy
 ) -> tuple[LogSource, Stem]:
     """Print how the logs will be read and what is left out. Raises ``LogError`` or ``EncoderError``."""
+    if absent := [source for source in logs.listing.sources if not source.exists()]:
+        raise LogError(f"{absent[0]} does not exist")
     stem = isolate_encoder((await PoolCache().get_assets(pool, config.assets)).stem)
     if stem.encoder is not None:
         click.echo(f"The pool's pretrained encoder runs on {stem.encoder.model.load()}.", err=True)
     source = await asyncio.to_thread(LogSource, keep_action_positions(logs, stem, manifest), stem)
     transition_count = await asyncio.to_thread(estimate_distinct_transitions, source, config, policy)
+    if not logs.listing.is_complete:
+        click.echo(
+            f"Logs: checked a sample of {logs.episode_count:,} episodes; others are checked before use", err=True
+        )
     for note in source.logs.findings.summarize() + source.adjustments:
         click.echo(f"Logs: {note}", err=True)
     with warn_of_declined_rounds():

@@ -62,7 +62,7 @@ def _commit_declaration(directory: Path, manifest: Manifest, source: LogSource |
     commit_manifest(directory, declare_inputs)
     commit_start_settings(directory, versions.edited)
     if source is not None:
-        save_left_out(directory, source.logs.findings.summarize_left_out())
+        save_left_out(directory, source.summarize_left_out())
     return read_manifest(directory)
 
 
