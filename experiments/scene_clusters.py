@@ -1,6 +1,6 @@
 """Centers each scene of a site's examples separately. It replaces ``remove_scene_differences`` in a benchmark.
 
-python -m experiments.scene_clusters SHADOW.npz ... --seed 10 --share 0.05
+python -m experiments.scene_clusters SHADOW.npz ... --seed 10 --shares 0.05
 
 Two scenes are two clusters along some slowly changing direction, whatever their sizes. It was not measured on real
 logs, in which each arrangement of objects may be a cluster. journal/centering-recovery.md has the measured values.
@@ -11,8 +11,9 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.privacy.second_scene import main
-from coframe.model.data import EpisodeSource, Transitions
+from coframe.model.data import Transitions
 from coframe.model.formats import STEM_LIMIT
+from coframe.model.stem import Stem
 
 SAMPLE_COUNT, SLOW_DIRECTION_COUNT, ITERATION_COUNT, MAX_SPLIT_COUNT = 8192, 48, 12, 8
 INITIAL_SHARES = 0.01, 0.05, 0.15, 0.4
@@ -43,17 +44,15 @@ def find_scene_cluster(current: np.ndarray, following: np.ndarray) -> np.ndarray
     return (current - mean) @ (basis @ differences[:, index]) > thresholds[index]
 
 
-class ClusteringSource(EpisodeSource):
-    def sample_transitions(self, count: int, seed: bytes) -> Transitions:
-        transitions = super().sample_transitions(count, seed)
-        frames = np.float32([transitions.current, transitions.next])
-        for _ in range(MAX_SPLIT_COUNT):
-            if (mask := find_scene_cluster(*frames)) is None:
-                break
-            frames[:, mask] -= frames[0, mask].mean(axis=0) - frames[0, ~mask].mean(axis=0)
-        current, following = np.int16(np.rint(frames).clip(-STEM_LIMIT, STEM_LIMIT))
-        return replace(transitions, current=current, next=following)
+def center_clusters(_stem: Stem, transitions: Transitions) -> Transitions:
+    frames = np.float32([transitions.current, transitions.next])
+    for _ in range(MAX_SPLIT_COUNT):
+        if (mask := find_scene_cluster(*frames)) is None:
+            break
+        frames[:, mask] -= frames[0, mask].mean(axis=0) - frames[0, ~mask].mean(axis=0)
+    current, following = np.int16(np.rint(frames).clip(-STEM_LIMIT, STEM_LIMIT))
+    return replace(transitions, current=current, next=following)
 
 
 if __name__ == "__main__":
-    main(ClusteringSource)
+    main(center_clusters)

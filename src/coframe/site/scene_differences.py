@@ -1,47 +1,138 @@
 """Removes the differences between a site's scenes from its training examples.
 
 Centering removes only the mean of several backgrounds. The decoder would learn their differences, and show them to
-every member. journal/centering.md has the measured values.
+every member. No transition leads from one scene to another, so the scenes are the connected components of a graph
+whose edges are the transitions. That needs no state and no episode boundaries, and does not depend on a scene's share
+of the sample. journal/scene-components.md has the measured values.
 """
 
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.model.data import Transitions
 from coframe.model.formats import STEM_LIMIT, Int16Array
 from coframe.model.stem import Stem
 
-SAMPLE_COUNT = 8192  # Distinct transitions. With fewer, an object that rarely moves cannot be told from a background.
-# A direction is static if its variance exceeds its squared change in one step by this factor.
-MIN_STATIC_RATIO = 250
-MIN_RELATIVE_RATIO = 40  # Over the same ratio of all features, which is high for a slow or often idle robot.
-_RIDGE_SHARE = 1e-3  # Of the mean squared change, for directions in which no feature varies.
+Float32Array = NDArray[np.float32]
+
+MIN_SAMPLE_COUNT = 4096  # Distinct transitions with a change. With fewer, a movable object looks like a background.
+MAX_SAMPLE_COUNT = 16384  # Distinct transitions from which the static directions are fitted.
+MAX_CELL_COUNT = 1024
+# Scenes with at most this share are centered together if they jointly exceed the second one. They then mask each
+# other, and the mean of so few examples would contain their motion.
+SMALL_SCENE_SHARE, MAX_SMALL_TOTAL_SHARE = 1 / 256, 1 / 16
+_STATIC_DIRECTION_SHARE = 1 / 4
+_REWEIGHTING_COUNT = 2
+_MAX_CUT_SHARE = 1 / 512  # So many of the most unusual changes may be cuts between scenes, and are not fitted.
+_LONG_STEP_QUANTILE = 0.95
+# In squared long steps. A change beyond the second is a cut, and connects nothing.
+_MIN_SQUARED_RADIUS, _MAX_SQUARED_STEP = 1.5, 3
+_MIN_VARIANCE = 1  # Rounding gives a feature a variance of 1/12.
+_ROWS_PER_BLOCK = 4096
+
+
+def _compute_whitening(rows: Float32Array) -> Float32Array:
+    variances, directions = np.linalg.eigh((rows.T @ rows).astype(float) / len(rows))
+    return (directions / np.sqrt(variances.clip(_MIN_VARIANCE))).astype(np.float32)
+
+
+def _fit_static_basis(frames: Float32Array, changes: Float32Array) -> Float32Array:
+    """Return [feature, direction] for the directions that change least. A long step has a length of 1 in them."""
+    variances, directions = np.linalg.eigh(np.cov(frames.T))
+    basis = directions[:, variances > _MIN_VARIANCE].astype(np.float32)
+    weighted = changes = changes @ basis
+    # Unusual steps gain weight, so that the direction of an object that rarely moves does not count as static.
+    weights = np.ones(len(changes), np.float32)
+    for _ in range(_REWEIGHTING_COUNT):
+        squared_lengths = np.square(changes @ _compute_whitening(weighted)).sum(axis=1)
+        weights *= (squared_lengths + 1) * (squared_lengths <= np.quantile(squared_lengths, 1 - _MAX_CUT_SHARE))
+        weighted = changes * np.sqrt(weights / weights.mean())[:, None]
+    count = int(np.ceil(_STATIC_DIRECTION_SHARE * basis.shape[1]))
+    static = np.linalg.eigh(weighted.T @ weighted).eigenvectors[:, :count]
+    static = static @ _compute_whitening(changes[weights > 0] @ static)
+    squared_step = np.quantile(np.square(changes @ static).sum(axis=1), _LONG_STEP_QUANTILE)
+    return np.asarray(basis @ static / np.sqrt(max(squared_step, 1)), np.float32)
+
+
+def _select_cell_centers(points: Float32Array) -> tuple[Float32Array, float]:
+    """Return centers that cover ``points``, and the cells' squared radius.
+
+    Each center is the point farthest from the earlier ones, so a scene of one example gets a cell.
+    """
+    squared_norms, indices = np.square(points).sum(axis=1), [0]
+    distances = np.full(len(points), np.inf, np.float32)
+    while True:
+        center = indices[-1]
+        np.minimum(distances, squared_norms - 2 * (points @ points[center]) + squared_norms[center], out=distances)
+        squared_radius = max(float(distances.max()), _MIN_SQUARED_RADIUS)
+        if squared_radius == _MIN_SQUARED_RADIUS or len(indices) == MAX_CELL_COUNT:
+            return points[indices], squared_radius
+        indices.append(int(distances.argmax()))
+
+
+def _split_rows(rows: NDArray[Any]) -> list[NDArray[Any]]:
+    return np.array_split(rows, -(-len(rows) // _ROWS_PER_BLOCK))
+
+
+def _find_nearest(points: Float32Array, centers: Float32Array) -> NDArray[np.intp]:
+    biases = np.square(centers).sum(axis=1) / 2
+    return np.concatenate([(block @ centers.T - biases).argmax(axis=1) for block in _split_rows(points)])
+
+
+def _label_components(is_linked: NDArray[np.bool_], cells: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[Any]]:
+    """Return each cell's connected component, and whether that holds only a small share of ``cells``."""
+    is_linked, labels = is_linked | is_linked.T, np.arange(len(is_linked))
+    while not np.array_equal(labels, smallest := np.where(is_linked, labels, labels[:, None]).min(axis=1)):
+        labels = smallest[smallest]
+    return labels, np.bincount(labels[cells.ravel()], minlength=len(labels))[labels] <= SMALL_SCENE_SHARE * cells.size
+
+
+def _connect_frames(starts: Float32Array, ends: Float32Array) -> NDArray[np.intp]:
+    """Return [2, example]: the component of each start and each end."""
+    is_step = np.square(ends - starts).sum(axis=1) <= _MAX_SQUARED_STEP
+    midpoints = (starts + ends)[is_step] / 2  # They have half of the noise.
+    centers, squared_radius = _select_cell_centers(np.vstack([midpoints, starts[~is_step], ends[~is_step]]))
+    cells = np.array([_find_nearest(points, centers) for points in (starts, ends)])
+    is_linked = np.zeros((len(centers), len(centers)), bool)
+    is_linked[tuple(cells[:, is_step])] = True
+    # The sample may have no transition out of a rare state, or out of a cell that is wider than a step.
+    is_sparse = _label_components(is_linked, cells)[1] | (squared_radius > _MAX_SQUARED_STEP)
+    squared_norms = np.square(centers).sum(axis=1)
+    is_adjacent = squared_norms[:, None] + squared_norms - 2 * centers @ centers.T <= 2 * squared_radius
+    labels, is_small = _label_components(is_linked | is_adjacent & is_sparse, cells)
+    if is_small[cells].mean() > MAX_SMALL_TOTAL_SHARE:
+        labels[is_small] = -1
+    return np.unique(labels[cells], return_inverse=True)[1].reshape(cells.shape)
+
+
+def find_scenes(stem: Stem, transitions: Transitions) -> NDArray[np.intp]:
+    """Return [2, example]: a scene index for each current frame and each next one. The examples' order is random."""
+    mask, frames = stem.image_mask, (transitions.current, transitions.next)
+    indices = np.sort(np.unique(transitions.transition_ids, return_index=True)[1])
+    indices = indices[((transitions.current != transitions.next) & mask).any(axis=1)[indices]][:MAX_SAMPLE_COUNT]
+    if len(indices) < MIN_SAMPLE_COUNT:
+        return np.zeros((2, len(transitions)), np.intp)
+    current, following = (rows[indices] * mask.astype(np.float32) for rows in frames)
+    basis, mean = _fit_static_basis(current, following - current), current.mean(axis=0)
+    return _connect_frames(*(np.vstack([(block - mean) @ basis for block in _split_rows(rows)]) for rows in frames))
 
 
 def remove_scene_differences(stem: Stem, transitions: Transitions) -> Transitions:
-    """Return ``transitions`` with each static direction of the image features at its mean. Their order is random."""
-    _, indices = np.unique(transitions.transition_ids, return_index=True)
-    if len(indices) < SAMPLE_COUNT:
+    """Return ``transitions`` with the mean image features of the largest scene in every scene."""
+    scenes = find_scenes(stem, transitions)
+    if not scenes.any():
         return transitions
-    indices = np.sort(indices)[:SAMPLE_COUNT]
-    mask = stem.image_mask.astype(np.float32)
-    frames, following = transitions.current[indices] * mask, transitions.next[indices] * mask
-    mean = frames.mean(axis=0)
-    covariance, change_covariance = ((rows.T @ rows).astype(float) for rows in (frames - mean, following - frames))
-    if not (total_change := change_covariance.trace()):
-        return transitions
-    factor = np.linalg.cholesky(change_covariance + _RIDGE_SHARE * total_change / len(mean) * np.eye(len(mean)))
-    whitening = np.linalg.inv(factor)
-    ratios, vectors = np.linalg.eigh(whitening @ covariance @ whitening.T)
-    static = vectors[:, ratios > max(MIN_STATIC_RATIO, MIN_RELATIVE_RATIO * covariance.trace() / total_change)]
-    if not static.size:
-        return transitions
-    # The filters ignore motion, so this oblique projection keeps the features' changes.
-    filters, patterns = (whitening.T @ static).astype(np.float32), (factor @ static).T.astype(np.float32)
-
-    def project_frames(features: Int16Array) -> Int16Array:
-        projected = features - (features - mean) @ filters @ patterns
-        return np.asarray(np.rint(projected).clip(-STEM_LIMIT, STEM_LIMIT), np.int16)
-
-    return replace(transitions, current=project_frames(transitions.current), next=project_frames(transitions.next))
+    frames, counts = (transitions.current, transitions.next), np.bincount(scenes.ravel())
+    sums = [
+        sum(rows[labels == scene].sum(axis=0, dtype=np.int64) for rows, labels in zip(frames, scenes, strict=True))
+        for scene in range(len(counts))
+    ]
+    means = np.array(sums) / counts[:, None]
+    offsets: Int16Array = np.rint((means[counts.argmax()] - means) * stem.image_mask).astype(np.int16)
+    current, following = (
+        (rows + offsets[labels]).clip(-STEM_LIMIT, STEM_LIMIT) for rows, labels in zip(frames, scenes, strict=True)
+    )
+    return replace(transitions, current=current, next=following)
