@@ -12,6 +12,7 @@ from functools import partial
 from itertools import product
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from benchmarks.privacy.recovery import Attacker, FrameMatcher, Score, merge_scores, print_scores
@@ -27,12 +28,18 @@ from coframe.site.disclosure_policy import DisclosurePolicy, get_required_transi
 DEFAULT_RECIPE = Recipe(warmup_steps=WARMUP_STEPS)
 
 
-def create_model(hidden_width: int = 512, feature_width: int = 256, **architecture: object) -> ModelConfig:
-    return ModelConfig(feature_width, 16, hidden_width, Architecture(**architecture))
+def create_model(
+    hidden_width: int = 512, feature_width: int = 256, latent_width: int | UnsetType = UNSET, **architecture: object
+) -> ModelConfig:
+    return ModelConfig(feature_width, 16, hidden_width, Architecture(**architecture), latent_width)
 
 
 MODELS = MODEL_PRESETS | {
     "medium": create_model(),
+    "latent 128": create_model(latent_width=128),
+    "latent 256": create_model(latent_width=256),
+    "full, latent 256": create_model(3072, latent_width=256, decoder_width=512),
+    "large predictor depth": create_model(latent_width=256, predictor_depth=6, predictor_width=1024),
     "narrow": create_model(64),
     "wide decoder": create_model(decoder_width=4096),
     "few features": create_model(feature_width=64),
