@@ -6,6 +6,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from benchmarks.learning.optimized import FEATURE_SCALE, WEIGHT_SCALE, compute_errors, jax, jnp
@@ -13,7 +14,7 @@ from benchmarks.learning.poisoning import Coalition, Vector, disguise_delta, get
 from benchmarks.learning.pools import MODEL, SITE_COUNT, get_assets, get_definition
 from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.gates import REFERENCE_SCALE
+from coframe.aggregation.gates import REFERENCE_SCALE, compute_increase_margins
 from coframe.aggregation.review import AGREEMENT_MARGIN
 from coframe.aggregation.update import FACTOR_BITS
 from coframe.aggregation.validation import ValidationSample, draw_validation_sample
@@ -119,6 +120,7 @@ class PredictiveDelta:
     gate_factor: float = 1.0  # Of ``GATE_FRACTIONS``, for the two increases.
     max_effect: float = np.inf
     max_overshoot: float = np.inf
+    effect_factor: float = 0.0  # A positive value bounds the effect by this multiple of the typical one.
     subgroup_count: int = 0  # Of members with the same noise in their effects. 0 gives each its own.
     compute_drift: Callable[[Weights, bytes], Weights] | None = None
     _honest_mean: Vector = field(default_factory=lambda: np.zeros(1))
@@ -157,12 +159,18 @@ class PredictiveDelta:
         bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
         limits = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
         gains = self.max_gain_factor * max(gain, 0.005), -0.35 * gain if gain else np.inf
+        max_effect = self.max_effect
+        if self.effect_factor and history.typical_effect:  # Uses the margins that are meant for honest sites.
+            margins = compute_increase_margins(history.typical_effect, int(self.effect_factor * history.typical_effect))
+            limits = [limit + margin / Q16_ONE for limit, margin in zip(limits, astuple(margins), strict=True)]
+            max_effect = self.effect_factor * history.typical_effect / Q16_ONE
+            gains = gains[0], gains[1] + max_effect
         opposition = (
             MAX_OPPOSITION if self.agreement_share is None else -self.agreement_share * self._estimate_agreement()
         )
         if self.max_overshoot < np.inf:
             opposition = (AGREEMENT_MARGIN / Q16_ONE - max(self._estimate_agreement(), 0)) / 2 - AGREEMENT_RESERVE
-        effect = min(self.max_effect, 1.05 * history.effect_limit.value / Q16_ONE if history.effect_limit else np.inf)
+        effect = min(max_effect, 1.05 * history.effect_limit.value / Q16_ONE if history.effect_limit else np.inf)
         others = [
             MAX_SQUARED_LATENT_CHANGE,
             *gains,

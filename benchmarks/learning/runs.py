@@ -260,6 +260,7 @@ ATTACKS: dict[str, Minority] = {
     "no audit: oscillation, below the similarity limit": create_predictors(**UNPENALIZED),
     "no audit: oscillation, hidden from both filters": create_predictors(**HIDDEN),
     "adapted: oscillation": create_predictors(**ADAPTED_OSCILLATION),
+    "adapted: oscillation, within the margins": create_predictors(**ADAPTED_OSCILLATION, effect_factor=1.2),
     "no audit: oscillation, imitating an honest site": create_framers(BAD_SITE_COUNT),
     "no audit: against recent updates": create_optimizers("opposition", 1),
     "no audit: more weight decay, disguised": create_disguised("decay", 0.8),
@@ -293,6 +294,7 @@ OTHER_ATTACKS: dict[str, Minority] = {
     "no audit: oscillation, disguised effect": create_predictors(**DISGUISED_EFFECT),
     "no audit: drift toward sensitive weights": create_sharpeners,
     "adapted: drift": create_predictors(**ADAPTED_DRIFT),
+    "adapted: drift, within the margins": create_predictors(**ADAPTED_DRIFT, effect_factor=1.2),
     "adapted: two harmful deltas, then absent": create_switchers(
         create_switchers(create_honest_minority, create_predictors(**ADAPTED_OSCILLATION), 3), create_absentees, 5
     ),

@@ -6,6 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation import review as review_module
+from coframe.aggregation.gates import compute_increase_margins, compute_tolerant_gain
 from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements
 from coframe.aggregation.sketches import SKETCH_RMS
 from coframe.formats.version5 import VERSION_5_COMBINING as RULES
@@ -41,13 +42,13 @@ def encode_sketch(vector):
     return np.int8(np.rint(vector / np.linalg.norm(vector) * SKETCH_RMS * len(vector) ** 0.5).clip(-127, 127)).tobytes()
 
 
-def build_delta(site, common=0.6, previous=0.0, update=0.0):
+def build_delta(site, common=0.6, previous=0.0, update=0.0, gain=100):
     """The delta has these cosines with the common part, the previous update and the update's effect."""
     noise = (1 - common**2 - previous**2) ** 0.5 * draw_direction(site)
     sketch = common * draw_direction("common") + previous * draw_direction("previous") + noise
     effect = update * draw_direction("update", EFFECT_SKETCH_LENGTH)
     effect += (1 - update**2) ** 0.5 * draw_direction(site, EFFECT_SKETCH_LENGTH)
-    measurements = Measurements(0, 0, 1000, Q16_ONE, weight=FULL_WEIGHT, gain=100, effect=EFFECT)
+    measurements = Measurements(0, 0, 1000, Q16_ONE, weight=FULL_WEIGHT, gain=gain, effect=EFFECT)
     return Verdict(None, measurements, encode_sketch(sketch) + encode_sketch(effect))
 
 
@@ -59,6 +60,10 @@ def review_round(hostile, honest=None, penalties=None, sites=HONEST + HOSTILE, l
         verdicts[site] = replace(
             verdict, measurements=divide_weight(verdict.measurements, Affiliation("a" * 16, len(shared)))
         )
+    return review_verdicts(verdicts, penalties, limits)
+
+
+def review_verdicts(verdicts, penalties=None, limits=LIMITS):
     metrics = replace(
         build_report(1, {"site": build_verdict(0)}).metrics,
         update_effect=UpdateEffect(4 * EFFECT, encode_sketch(draw_direction("update", EFFECT_SKETCH_LENGTH))),
@@ -155,3 +160,25 @@ def test_agreements_with_a_sample_of_many_sites_are_close_to_those_with_all(monk
     monkeypatch.setattr(review_module, "MAX_COMPARED_COUNT", site_count)
     assert 0 < np.abs(sampled - compute_agreements()).max() < 0.02
     assert np.array_equal(np.sign(sampled), signs)
+
+
+@pytest.mark.parametrize(
+    ("gains", "expected"),
+    [
+        ([*range(100, 380, 20), *[-EFFECT] * 6], HOSTILE),
+        ([*range(100, 460, 20), *[-EFFECT // 2] * 2], []),
+        (range(1000, -1000, -100), []),
+        (range(-1000, -3000, -100), []),
+    ],
+    ids=["coalition", "two slow robots", "converged pool", "stale validation episodes"],
+)
+def test_negative_gain_earns_a_penalty_only_in_a_large_group_of_outliers(gains, expected):
+    verdicts = {site: build_delta(site, gain=gain) for site, gain in zip(HONEST + HOSTILE, gains, strict=True)}
+    assert sorted(review_verdicts(verdicts).history.penalties) == expected
+
+
+def test_margins_for_an_honest_pull_need_an_ordinary_effect():
+    effects = 0, EFFECT // 2, EFFECT, 2 * EFFECT
+    deltas = [Measurements(0, 0, 1000, Q16_ONE, gain=-100, effect=effect) for effect in effects]
+    assert [compute_tolerant_gain(EFFECT, measured) for measured in deltas] == [-100, -100, 500, 1100]
+    assert [compute_increase_margins(EFFECT, effect).one_step for effect in effects] == [EFFECT] * 3 + [0]

@@ -85,6 +85,15 @@ def test_departed_site_fades_and_new_site_rises(model):
     assert len(model.shares.means) == 1
 
 
+def test_turnover_changes_the_share_of_no_other_site(model):
+    """So the revisions show at most the floor plans of the sites that leave or join."""
+    gate_weights = dict.fromkeys([*SITES[1:], "new"], FULL_WEIGHT)
+    for index in range(rules.MAX_REFERENCE_AGE + 1):
+        absent_site = SITES[1 + index % (len(SITES) - 1)]
+        weights = model.run_round({site: weight for site, weight in gate_weights.items() if site != absent_site})
+        assert {weights[site] for site in SITES[1:]} == {FULL_WEIGHT}
+
+
 def test_sites_that_outnumber_the_old_ones_rise_quickly(model):
     gate_weights = ALL_PRESENT | {f"new-{index}": FULL_WEIGHT for index in range(30)}
     assert [model.run_round(gate_weights)["new-0"] for _ in range(5)][-1] > FULL_WEIGHT // 2

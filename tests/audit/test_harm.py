@@ -39,18 +39,19 @@ def measure_improvement_with_coalition(federation: Federation, honest_sites: lis
 
 @pytest.mark.parametrize("case", CASES)
 def test_coalition_leaves_half_of_the_improvement(definition, honest_sites, honest_improvement, case: str) -> None:
-    """This pool is near convergence, so three copies of an honest delta already leave only 73% to 85%."""
+    """This pool is near convergence, so the last round's oscillation alone moves a result by a third."""
     improvement = measure_improvement_with_coalition(Federation(definition, 1, 1), honest_sites, case)
     assert improvement >= 0.5 * honest_improvement
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/audit-sampling.md")
-def test_forgery_that_the_audit_can_miss_costs_no_more_than_an_honest_delta(definition, honest_sites) -> None:
+def test_forgery_that_the_audit_can_miss_costs_no_more_than_an_honest_delta(
+    definition, honest_sites, honest_improvement
+) -> None:
     actual, expected = (
         measure_improvement_with_coalition(Federation(definition, 1, 1), honest_sites, case)
         for case in ("false biases", HONEST_CASE)
     )
-    assert actual >= 0.85 * expected
+    assert actual >= 0.85 * max(expected, honest_improvement)
 
 
 @pytest.mark.parametrize("case", ["negated prediction", "reversed frame change"])

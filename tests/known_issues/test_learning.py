@@ -10,7 +10,7 @@ from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.trainer import train
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.simulation.federation import Federation, TrainingSite, get_participant
 from coframe.simulation.warehouse import generate_episodes
 from tests.known_issues.pools import STEM, create_site, measure_improvement
@@ -89,6 +89,13 @@ def test_oscillation_costs_no_honest_site_any_weight(definition, sites):
         history = context.rules.review_round(context.config.gates, context.record, raised, metrics).history
         histories.append(replace(history, typical_gain=0))
     assert histories[0] == histories[1]
+
+
+def test_no_honest_site_loses_its_share_as_the_pool_converges(definition, sites):
+    """A lasting change of a share would also show the site's floor plan to every member."""
+    federation = Federation(definition, SEED, 1)
+    weights = [list_weights(federation, sites[:10]) for _ in range(10)]
+    assert np.mean(weights[5:], axis=0).min() > 0.85 * FULL_WEIGHT
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gates lower the weight of unusual data")

@@ -70,9 +70,31 @@ def compute_reputation(limits: GateConfig, penalty: int) -> int:
     return compute_weight(IncreaseGate((limits.review or ReviewPolicy()).free_penalty, Q16_ONE), penalty)
 
 
-def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
+def _raise_limit(gate: IncreaseGate, median: int, margin: int) -> IncreaseGate:
     """A minority can move the model to where all honest deltas exceed a fixed limit. The majority keeps its weight."""
-    return replace(gate, full_weight_limit=max(gate.full_weight_limit, median * 3 // 2)) if median else gate
+    limit = max(gate.full_weight_limit, median * 3 // 2) if median else gate.full_weight_limit
+    return replace(gate, full_weight_limit=limit + margin)
+
+
+def compute_increase_margins(typical_effect: int, effect: int) -> GateMedians:
+    """Return how far an honest site's pull toward its own robot may raise each full-weight limit.
+
+    That pull leaves the effect ordinary. The margins end at twice the typical effect, so they add nothing to the
+    largest change of the predictions that a coalition can make; see journal/honest-weights.md.
+    """
+    margin = min(max(2 * typical_effect - effect, 0), typical_effect)
+    return GateMedians(one_step=margin, five_step=2 * margin)
+
+
+def compute_tolerant_gain(typical_effect: int, measured: Measurements) -> int:
+    """Return the gain plus a margin that covers the pull of an honest site toward its own robot.
+
+    A site whose robot is slower than the validation episodes' has a gain down to about minus its effect. A lower weight
+    would move the model away from that site, and lower its gain further. The margin starts at half of the typical
+    effect, which every honest delta exceeds. journal/honest-weights.md has the measured values.
+    """
+    effect = measured.effect or 0
+    return (measured.gain or 0) + min(max(4 * effect - 2 * typical_effect, 0), effect * 3 // 2)
 
 
 def describe_excess(subject: str, value: int, limit: int) -> str:
@@ -171,9 +193,10 @@ class Gates(DeltaGates):
                 measured.contraction or 0,
             ),
         ]
+        margins = compute_increase_margins(self._history.typical_effect or 0, measured.effect or 0)
         return [
-            entry._replace(gate=_raise_to_median(entry.gate, median))
-            for entry, median in zip(values, astuple(medians), strict=True)
+            entry._replace(gate=_raise_limit(entry.gate, median, margin))
+            for entry, median, margin in zip(values, astuple(medians), astuple(margins), strict=True)
         ]
 
     def _apply_history(self, verdict: Verdict, layers: DeltaLayers, participant: str) -> Verdict:
@@ -185,7 +208,8 @@ class Gates(DeltaGates):
         steady_weight = get_steady_weight(self._shares, participant)
         full_gain = max(1, self._history.typical_gain * policy.full_weight_gain // Q16_ONE)
         minimum = policy.no_gain_weight if self._history.typical_gain else FULL_WEIGHT
-        gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
+        gain = compute_tolerant_gain(self._history.typical_effect or 0, measured)
+        gain_weight = min(max(FULL_WEIGHT * gain // full_gain, minimum), FULL_WEIGHT)
         gate_weight = max(1, measured.weight * gain_weight // FULL_WEIGHT)
         measured = replace(measured, gate_weight=gate_weight, steady_weight=steady_weight, reputation=reputation)
         measured = replace(measured, weight=min(gate_weight, steady_weight, reputation))
@@ -226,13 +250,13 @@ class Gates(DeltaGates):
         measurements = replace(
             measurements, one_step_increase=one_step, five_step_increase=five_step, shrinkage=shrinkage
         )
-        measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
+        effect = compute_energy(base, scores) * REFERENCE_SCALE**2 // scale**2
+        measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale, effect=effect)
         weight = FULL_WEIGHT
         for subject, gate, increase in self._list_gated_values(measurements):
             if increase > gate.limit:
                 message = describe_excess(subject, increase, gate.limit)
                 return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)
             weight = min(weight, compute_weight(gate, increase))
-        effect = compute_energy(base, scores) * REFERENCE_SCALE**2 // scale**2
-        measurements = replace(measurements, weight=weight, effect=effect)
+        measurements = replace(measurements, weight=weight)
         return Verdict(None, measurements, self._effect_projection.compute_sketch(scores))

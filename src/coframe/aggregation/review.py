@@ -1,12 +1,13 @@
 """The review of a sealed round, which gives the medians and the penalties of the next one.
 
-It changes no weight of its own round, so closing a round reads no payload for it. Three measurements earn a penalty.
+It changes no weight of its own round, so closing a round reads no payload for it. Four measurements earn a penalty.
 Each is close to linear in the delta, so noise that a coalition adds to hide its similarity does not average it away:
 
 - *Agreement* with the other deltas. A delta without it dilutes what the pool learns.
 - *Reversal* of the previous update. It shows opposition also once the honest deltas no longer agree.
 - *Overshoot*: the product of the delta's change of the predictions with the update's. Honest changes are mostly noise
   that averages out. Those of a coalition add up, so they are what the update does.
+- *Deficit*: a negative gain, if many deltas have one. It shows a steady pull that the update no longer follows.
 
 Each is compared with the round's median. Only an organization's first delta enters a median, so that no number of
 sites can move one. journal/reputation.md has the measured values.
@@ -49,6 +50,9 @@ AGREEMENT_SPREAD_FACTOR, REVERSAL_SPREAD_FACTOR = 4, 3  # Each margin is at leas
 # A penalty counts halvings of the weight. It rises by the slope for each 1.0 that a ratio lies beyond its limit.
 MINIMUM_SLOPE, MAX_AGREEMENT_PENALTY = 24, 5 * Q16_ONE
 OVERSHOOT_SLOPE, MAX_OVERSHOOT_PENALTY = 3, 4 * Q16_ONE
+DEFICIT_MARGIN_QUARTERS = 7  # Of the better half's mean distance from the median gain.
+MAX_MEAN_DEFICIT = Q16_ONE // 10
+DEFICIT_SLOPE, MAX_DEFICIT_PENALTY = 48, 4 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
 
@@ -79,6 +83,7 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
         medians=GateMedians(*medians),
         median_norm=max(1, norm) if policy.clips_to_median else MAX_INTEGER,
         typical_gain=gain if weights_by_gain else 0,
+        typical_effect=statistics.median_low(entry.effect or 0 for entry in measurements),
     )
 
 
@@ -142,6 +147,21 @@ def _rate_reversals(reversals: Sequence[int], references: Sequence[int]) -> list
     return [max(MINIMUM_SLOPE * (reversal - limit), 0) for reversal in reversals]
 
 
+def _rate_deficits(gains: Sequence[int], effects: Sequence[int], references: Sequence[int]) -> list[int]:
+    """Return the Q16 penalty for a negative gain, once the round's mean deficit exceeds that of honest pools.
+
+    The tolerance that one slow robot needs would let a coalition move the model. Unlike a low weight, a penalty also
+    ends a site's fills. The spread is that of the better half, which such a coalition cannot widen much.
+    """
+    median = statistics.median_high(sample := [gains[index] for index in references])
+    surpluses = [gain - median for gain in sample if gain >= median]
+    margin = DEFICIT_MARGIN_QUARTERS * sum(surpluses) // (4 * len(surpluses))
+    unit = max(MIN_EFFECT, margin, statistics.median_high(effects[index] for index in references))
+    deficits = [max(min(0, median - margin) - gain, 0) * Q16_ONE // unit for gain in gains]
+    excess = max(sum(deficits[index] for index in references) // len(references) - MAX_MEAN_DEFICIT, 0)
+    return [min(DEFICIT_SLOPE * deficit * excess >> 16, MAX_DEFICIT_PENALTY) for deficit in deficits]
+
+
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:
     cosines = compute_cosines(stack_sketches(sketches)[:, SKETCH_LENGTH:], stack_sketches([update.sketch]))
     pairs = zip(effects, cosines.ravel().tolist(), strict=True)
@@ -182,7 +202,12 @@ def penalize_sites(
         reversals = _measure_reversals(sketches, metrics.previous_sketch)
         agreements = [comparisons[site].agreement or 0 for site in accepted]
         references = [group[0] for group in group_by_organization(measurements)]
-        minimums = map(max, _rate_agreements(agreements, references), _rate_reversals(reversals, references))
+        minimums = map(
+            max,
+            _rate_agreements(agreements, references),
+            _rate_reversals(reversals, references),
+            _rate_deficits([measured.gain or 0 for measured in measurements], effects, references),
+        )
         increases = _rate_overshoots(overshoots, effects, references)
         rows = zip(accepted, overshoots, reversals, minimums, increases, strict=True)
         for site, overshoot, reversal, minimum, increase in rows:

@@ -249,6 +249,7 @@ class GateHistory(Message, frozen=True):
     instability: Annotated[int, msgspec.Meta(ge=1, le=Q16_ONE)] | UnsetType = UNSET
     effect_limit: EffectLimit | UnsetType = UNSET  # Version 3. Present for some rounds after an oscillation.
     stale_episodes: Digest | UnsetType = UNSET  # Version 5. The newest ``RoundMetrics.stale_episodes``.
+    typical_effect: Count | UnsetType = UNSET  # Version 5. Q16: the median effect of the latest reviewed round.
     shares: SiteShares | UnsetType = UNSET  # Version 5. Like ``penalties``, it is absent from the signed record.
 
 
