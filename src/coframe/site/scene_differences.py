@@ -36,7 +36,7 @@ _ROWS_PER_BLOCK = 4096
 
 def _compute_whitening(rows: Float32Array) -> Float32Array:
     variances, directions = np.linalg.eigh((rows.T @ rows).astype(float) / len(rows))
-    return (directions / np.sqrt(variances.clip(_MIN_VARIANCE))).astype(np.float32)
+    return np.asarray(directions / np.sqrt(variances.clip(_MIN_VARIANCE)), np.float32)
 
 
 def _fit_static_basis(frames: Float32Array, changes: Float32Array) -> Float32Array:
