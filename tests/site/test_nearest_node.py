@@ -1,5 +1,6 @@
 """Sites use the nearest healthy node, and spread over the nodes that are equally near."""
 
+import asyncio
 import math
 from collections import Counter
 
@@ -48,6 +49,21 @@ async def test_site_downloads_from_the_nearest_node_and_uploads_to_the_nearest_c
         await wait_until(lambda: "/v1/time" in nodes[2].targets)
     assert [any("/payload" in target for target in node.targets) for node in nodes] == [False, True, False]
     assert nodes[2].count_downloads({pool.revisions[0].weights.digest, pool.revisions[1].update.digest}) == 2
+
+
+async def test_waiting_upload_moves_to_a_nearer_node_that_has_begun_to_check(pool, nodes, create_site):
+    async def queue_upload(point, _request):
+        if point == "commitment":
+            for node in nodes:
+                node.reply_headers = {CHECKING_NODES_HEADER: "1,2"}
+            await asyncio.Event().wait()
+
+    set_distances(nodes, (0.8, 0.3, 0))
+    nodes[1].on_point = queue_upload
+    async with create_site(rank=0) as site:
+        site.pool.connection.idle_timeout_s = 3600
+        assert (await run_audited_round(pool, site)).revision == 1
+    assert [any("/payload" in target for target in node.targets) for node in nodes] == [False, False, True]
 
 
 async def test_client_moves_to_the_next_nearest_node_and_later_returns(nodes, credentials, monkeypatch):

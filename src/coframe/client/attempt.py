@@ -109,6 +109,7 @@ class Attempt:
         self.upload_duration_s = 0.0  # Of the current request's body, so far.
         self.has_advanced = False  # Whether the operation's transfer is further than in any earlier attempt.
         self.is_download = False  # Whether the current request reads a blob.
+        self.is_queued = False  # Whether it waits for its turn to upload, so that a move repeats no byte.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.
         self._transport: asyncio.Transport | None = None

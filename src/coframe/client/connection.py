@@ -13,7 +13,7 @@ from coframe.client.chain_exchange import exchange_chains
 from coframe.client.credentials import Credentials
 from coframe.client.node_order import Tiers, order_nodes
 from coframe.client.requests import ClientOptions, Request
-from coframe.client.watchdog import IdleConnectionError, StallError, Watchdog
+from coframe.client.watchdog import IdleConnectionError, NearerNodeError, StallError, Watchdog
 from coframe.concurrency.retries import RetryPolicy
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 
@@ -35,7 +35,7 @@ class Connection(ClientState):
 
     def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
         super().__init__(credentials, options)
-        self._watchdog = Watchdog(self, self.should_avoid_node)
+        self._watchdog = Watchdog(self, self.should_avoid_node, self._has_nearer_node)
         self._node_order: list[int] = []
         self._tiers: Tiers = ()  # Those that ``_node_order`` follows.
         self._moved_at = 0.0
@@ -85,6 +85,14 @@ class Connection(ClientState):
         if is_return_due or self._tiers != self._get_tiers():
             self.select_node(self._rank)
 
+    def _has_nearer_node(self, node_index: int) -> bool:
+        """Return whether changed tiers prefer a nearer node. A cut-off region's outdated ones move nobody back."""
+        if (tiers := self._get_tiers()) == self._tiers:
+            return False
+        first_index = self._find_usable_node(order_nodes(tiers, self._rank))
+        ranks = {index: rank for rank, tier in enumerate(self.monitor.distances.tiers) for index in tier}
+        return ranks.get(first_index, 0) < ranks.get(node_index, 0)
+
     def return_to_first_node(self) -> None:
         """After a short outage, most sites would otherwise stay on the node that was ready first."""
         self.node_index, self._moved_at = self._find_usable_node(self._node_order), time.monotonic()
@@ -120,12 +128,16 @@ class Connection(ClientState):
         first_failure_at: float | None = None
         self._follow_distances()
         while True:
+            if self._has_nearer_node(self.node_index):
+                self.select_node(self._rank)
             if self.should_avoid_node(self.node_index):
                 self.leave_node(self.node_index)
             attempt = Attempt(self, self.node_index, self.node_urls[self.node_index])
             try:
                 # Each stall doubles the timeouts, so that an operation completes on a cluster that is only slow.
                 return await self._watchdog.supervise_attempt(attempt, run_with_exchange, 2 ** min(stall_count, 4))
+            except NearerNodeError:
+                continue
             except RefusalError as error:
                 if not error.reason.is_retryable:
                     raise

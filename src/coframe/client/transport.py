@@ -126,7 +126,9 @@ class PoolClient:
         async def upload_remainder(attempt: Attempt) -> SubmissionStatus:
             nonlocal is_next_pipelined
             is_pipelined, is_next_pipelined = is_next_pipelined, False
+            attempt.is_queued = True
             status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment, is_pipelined))
+            attempt.is_queued = False
             if status.receipt is None:
                 if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
                     raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")

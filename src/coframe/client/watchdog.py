@@ -30,10 +30,15 @@ class IdleConnectionError(StallError):
     """The node is ready, but a firewall or a proxy may have dropped the connection without closing it."""
 
 
+class NearerNodeError(StallError):
+    """An upload that still waited was abandoned, because a nearer node has begun to check the round."""
+
+
 @dataclass(frozen=True)
 class Watchdog:
     client: ClientState
     should_avoid_node: Callable[[int], bool]
+    has_nearer_node: Callable[[int], bool]
 
     async def supervise_attempt(
         self, attempt: Attempt, operation: Callable[[Attempt], Awaitable[T]], timeout_factor: int
@@ -66,6 +71,8 @@ class Watchdog:
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
             started_at, is_poll = time.monotonic(), attempt.expected_wait_s > 0
             has_failed = await monitor.detect_failure(node_index, grace_period_s, extra_timeout_s, is_poll)
+            if attempt.is_queued and self.has_nearer_node(node_index):
+                return NearerNodeError(f"a nearer node than node {node_index} checks the round")
             if self.should_avoid_node(node_index):
                 avoided_at = min(avoided_at, time.monotonic())
                 limit_s = SLOW_NODE_GRACE_S if attempt.upload_duration_s or is_poll else 0.0
