@@ -28,7 +28,8 @@ SILENT_ROUND_TRIP_COUNT = 4  # Beyond either count: a new connection, and a retr
 MAX_UNANSWERED_TICK_COUNT = 40  # Also if the peer sends requests: the link may be cut in one direction.
 REQUEST_TIMEOUT_S = 10 * FAILURE_TIMEOUT_S  # For a peer that answers pings, but whose disk hangs.
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
-MIN_PEER_CHANNEL_COUNT = 2  # One slow connection must not limit all writes of a process.
+# One slow connection must not limit all writes of a process. At 250 ms, Linux's send buffer limits each to 100 Mbit/s.
+MIN_PEER_CHANNEL_COUNT = 3
 CONTROL_INDEX = 0
 MAX_CONTROL_BODY_SIZE = 32 << 10
 
