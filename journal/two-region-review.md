@@ -40,6 +40,8 @@ These are arguments from the code. No new test ran.
 
 Timeouts had three options. Treating one like a computed verdict would have reused the attestations, but an attestation asks its recipient to evaluate, and a differing one names a node as wrong; two honest timers differ all the time.
 Waiting for a second signature without a limit lets one node stop the round, since a verdict that it has written is final. So the recorder asks the other regions' timers, and a timeout without their signature leaves the delta out and gives no offense.
-The cost is one round trip for each batch of timeouts, and the later of two timers in place of the earliest of all.
+My first version waited for the second timer until the cutoff. A test with one stopped clock and one lost node then took 54 s for a timeout of 6 s: a node that lags takes the others' round time, and credits the jump to the site.
+The same jump lets one fast region pull every node to the cutoff, where two would sign `round_timeout`. One rule covers both: a node abstains if it took 2 s of the audit from others.
+Four mutations of the timer were no longer found at their seeds, so they now also remove the second observer. The cost is one round trip for each batch of timeouts, and the later of two timers in place of the earliest of all.
 
 A host that means harm can still get a site suspended that sends its answers to it: it can acknowledge an answer and drop it, or store other bytes. The site signs each answer's hash in its request, but the slot does not keep that signature.

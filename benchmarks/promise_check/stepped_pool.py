@@ -78,7 +78,8 @@ class SteppedPool:
         administrator = self.pool.create_administrator()
         body = encode_message(administrator.get_json("/v1/admin/settings") | {"last_round": number})
         nodes = itertools.cycle(ALL_NODES)
-        wait_until(lambda: administrator.send_request("/v1/admin/settings", next(nodes), "PUT", body)[0] == 200, "PUT")
+        target = f"/v1/admin/settings?after={administrator.get_json('/v1/admin/request-hash')}"
+        wait_until(lambda: administrator.send_request(target, next(nodes), "PUT", body)[0] == 200, "PUT")
 
     def count_ended_rounds(self) -> int:
         return len(self.pool.create_administrator().get_json("/v1/results?start=1&limit=1000"))

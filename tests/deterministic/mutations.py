@@ -15,6 +15,7 @@ from coframe.node.rounds.cross_check import CrossCheck
 from coframe.node.rounds.director import ResultDirector
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.result_builder import ResultBuilder
+from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
 from coframe.node.transfers import UploadQueues
@@ -39,6 +40,8 @@ class Mutation(NamedTuple):
     edits: list[Edit]
 
 
+# A second region's timer hides most defects of one node's timer, which a pool of one region would still have.
+SINGLE_OBSERVER = Edit(TimeoutRecorder, "record_timeouts", {"region_threshold > 1": "region_threshold < 0"})
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
         "write-once verdict", 7_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
@@ -50,8 +53,9 @@ REVERTED_FIXES = {
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        17_000_000_076,
+        37_000_000_076,
         [
+            SINGLE_OBSERVER,
             Edit(
                 RoundTimer,
                 "record_transfers",
@@ -72,13 +76,14 @@ REVERTED_FIXES = {
     ),
     "silent_api_worker": Mutation(
         "honest penalty",
-        13_000_001_921,
-        [Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
+        22_000_001_921,
+        [SINGLE_OBSERVER, Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
         "honest penalty",
         37_000_000_576,
         [
+            SINGLE_OBSERVER,
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
             # The clock also stops until a majority can serve and store, which has the same effect in this scenario.
             Edit(
@@ -92,16 +97,18 @@ REVERTED_FIXES = {
     "jump_after_restart": Mutation(
         "honest penalty",
         932_000_059_880,
-        [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
+        [SINGLE_OBSERVER, Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }
 PLANTED_DEFECTS = {
-    "save_after_close": Mutation("promise 1", 43, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
+    "save_after_close": Mutation(
+        "promise 1", 2_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
+    ),
     "revision_on_one_node": Mutation(
         "promise 1", 1_000_000_012, [Edit(ResultDirector, "_is_complete", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 8_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
+        "promise 2", 11_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
     ),
     "incomplete_header": Mutation(
         "promise 3",

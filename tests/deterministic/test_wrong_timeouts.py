@@ -6,6 +6,7 @@ import pytest
 
 from coframe.client.transport import PoolClient
 from coframe.node.rounds import result_builder
+from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
 from coframe.protocol.encoding import FORMAT_VERSION
@@ -23,14 +24,23 @@ ROUND_COUNT = 2  # A site's second timeout suspends it.
 VICTIM = "honest0"
 
 
-def run_wrong_timer(monkeypatch, reason: Reason) -> list[RoundReport]:
-    """The leader's region considers the victim's audit timed out as soon as it begins."""
+def run_wrong_timer(monkeypatch, reason: Reason | None) -> list[RoundReport]:
+    """The leader's region considers the victim's audit timed out as soon as it begins.
+
+    Without ``reason``, its round time jumps to the cutoff instead, and the other nodes follow.
+    """
     reports, list_timed_out = [], RoundTimer.list_timed_out
 
     def list_wrong_timeouts(timer: RoundTimer, now: float):
-        if REGIONS[PROCESS.get().host] == "a" and (step := timer._challenges.get(VICTIM)):
+        if reason and REGIONS[PROCESS.get().host] == "a" and (step := timer._challenges.get(VICTIM)):
             return [(step.slot, Refusal(reason, "too early"))]
         return list_timed_out(timer, now)
+
+    def get_wrong_time(clock: RoundClock) -> float:
+        timer = clock._timer
+        if reason is None and REGIONS[PROCESS.get().host] == "a" and set(timer._challenges) == {VICTIM, "silent4"}:
+            clock._time_s = max(clock._time_s, timer.budget.audit_cutoff_ms / 1000)
+        return get_time(clock)
 
     async def run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
         checker, _ = await start_pool(pool, scenario, ROUND_COUNT)
@@ -38,10 +48,11 @@ def run_wrong_timer(monkeypatch, reason: Reason) -> list[RoundReport]:
         reports.extend(checker.reports.values())
 
     async def send_answer_later(client, *arguments):
-        await asyncio.sleep(0.3)
+        await asyncio.sleep((0.3 if reason else 0.9) * (client.credentials.name == VICTIM))
         return await send_answer(client, *arguments)
 
-    send_answer = PoolClient.send_answer
+    send_answer, get_time = PoolClient.send_answer, RoundClock.get_time
+    monkeypatch.setattr(RoundClock, "get_time", get_wrong_time)
     monkeypatch.setattr(PoolClient, "send_answer", send_answer_later)
     monkeypatch.setattr(RoundTimer, "list_timed_out", list_wrong_timeouts)
     monkeypatch.setattr(Checker, "report_violation", lambda *_: None)  # It would report the wrong verdict itself.
@@ -74,4 +85,13 @@ def test_timeout_that_one_region_writes_alone_is_no_offense(monkeypatch, reason,
         monkeypatch.setattr(result_builder, "mark_unconfirmed_timeouts", lambda *arguments: arguments[-1])
     reports = run_wrong_timer(monkeypatch, reason)
     assert [item.verdict.refusal.reason for item in list_victims_submissions(reports)] == [reason] * ROUND_COUNT
+    assert (VICTIM in reports[-1].standings) == is_reverted
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_round_time_that_one_region_advances_costs_no_allowance(monkeypatch, is_reverted):
+    if is_reverted:
+        monkeypatch.setattr(RoundTimer, "has_measured_audit", lambda *_: True)
+    reports = run_wrong_timer(monkeypatch, None)
+    assert not any(item.is_accepted for item in list_victims_submissions(reports))
     assert (VICTIM in reports[-1].standings) == is_reverted

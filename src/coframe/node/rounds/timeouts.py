@@ -71,18 +71,19 @@ class TimeoutRecorder:
         self._records = records
 
     async def record_timeouts(self, active: ActiveRound, timed_out: Sequence[tuple[Slot, Refusal]]) -> None:
-        """A timeout that no other region confirms waits for the next call, until shortly after the audits' cutoff."""
+        """A timeout that other regions dispute waits for the next call, until shortly after the audits' cutoff."""
         is_overdue = active.clock.get_time() >= active.timer.budget.audit_cutoff_ms / 1000 + FAILURE_TIMEOUT_S
-        is_checked = self._keys.trust_root.region_threshold > 1
-        confirmations = await self._request_confirmations(active, timed_out) if is_checked else {}
+        replies: dict[str, Confirmation | None] = {}
+        if self._keys.trust_root.region_threshold > 1:
+            replies = await self._request_confirmations(active, timed_out)
 
         async def record_timeout(slot: Slot, refusal: Refusal) -> None:
             attestation: Signed[VerdictDigest] | UnsetType = UNSET
             if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
                 refusal = KEY_WITHDRAWN
-            elif slot.participant in confirmations:
-                refusal, attestation = confirmations[slot.participant]
-            elif is_checked and not is_overdue:
+            elif confirmation := replies.get(slot.participant):
+                refusal, attestation = confirmation
+            elif slot.participant in replies and not is_overdue:
                 return
             await self._records.store_inline_answers(slot.answers)
             await active.table.record_verdict(slot, Verdict(refusal), attestation)
@@ -91,18 +92,27 @@ class TimeoutRecorder:
 
     async def _request_confirmations(
         self, active: ActiveRound, timed_out: Sequence[tuple[Slot, Refusal]]
-    ) -> dict[str, Confirmation]:
-        trust_root, confirmations = self._keys.trust_root, dict[str, Confirmation]()
+    ) -> dict[str, Confirmation | None]:
+        """Return both regions' signatures by participant. None stands for a timeout that is to be tried again."""
+        trust_root, has_reply = self._keys.trust_root, False
         request = TimeoutRequest(active.record.round_number, {slot.participant: item for slot, item in timed_out})
+        # Another node that has measured the audit records it, and otherwise this one does after the cutoff.
+        unmeasured = {name for name in request.refusals if not active.timer.has_measured_audit(name)}
+        replies: dict[str, Confirmation | None] = dict.fromkeys(unmeasured)
 
         async def request_confirmations(node_index: int) -> None:
-            reply = await self._control.call(node_index, TIMEOUTS_PATH, dict[str, Confirmation], request)
+            nonlocal has_reply
+            reply = await self._control.call(node_index, TIMEOUTS_PATH, dict[str, Confirmation | None], request)
+            has_reply = True
             for slot, requested in timed_out:
-                refusal, signed = reply.get(slot.participant, (requested, None))
+                if slot.participant not in reply or slot.participant in unmeasured or replies.get(slot.participant):
+                    continue
+                replies[slot.participant] = None
+                refusal, signed = reply[slot.participant] or (requested, None)
                 if signed is not None and (refusal == requested or refusal.reason is Reason.ROUND_TIMEOUT):
                     own = self._keys.signer.sign_message(compute_verdict_digest(slot, Verdict(refusal)))
                     with suppress(RefusalError):  # The other node has seen another number of answers.
-                        confirmations.setdefault(slot.participant, (refusal, merge_regions(trust_root, [own, signed])))
+                        replies[slot.participant] = refusal, merge_regions(trust_root, [own, signed])
 
         cosigners = list_cosigners(trust_root, self._peers.node_index, self._peers.get_available_nodes())
         tasks = [start_task(request_confirmations(node_index)) for node_index in cosigners]
@@ -111,20 +121,30 @@ class TimeoutRecorder:
                 for task in asyncio.as_completed(tasks, timeout=FAILURE_TIMEOUT_S / 2):
                     with suppress(CoframeError):
                         await task
-                    if len(confirmations) == len(timed_out):
+                    if all(map(replies.get, request.refusals)):
                         break
         finally:
             for running in tasks:
                 running.cancel()
-        return confirmations
+        return replies if has_reply else dict.fromkeys(request.refusals)
 
     async def handle_request(self, request: web.Request) -> web.Response:
-        """Sign each timeout that this node's own timer has. ``round_timeout``, the milder one, wins."""
-        message, confirmations = decode_message(await request.read(), TimeoutRequest), dict[str, Confirmation]()
-        if (active := self._follower.active) is not None and active.record.round_number == message.round_number:
-            for slot, own in active.timer.list_timed_out(active.clock.get_time()):
-                if (requested := message.refusals.get(slot.participant)) and requested.reason in TIMEOUT_REASONS:
-                    refusal = requested if requested.reason in (own.reason, Reason.ROUND_TIMEOUT) else own
-                    digest = compute_verdict_digest(slot, Verdict(refusal))
-                    confirmations[slot.participant] = refusal, self._keys.signer.sign_message(digest)
-        return build_reply(confirmations)
+        """Sign each timeout that this node's timer has, and dispute the others with None. Omit what it cannot judge.
+
+        ``round_timeout``, the milder refusal, wins.
+        """
+        message = decode_message(await request.read(), TimeoutRequest)
+        active = await self._follower.wait_for_round(message.round_number)
+        timed_out = active.timer.list_timed_out(active.clock.get_time())
+        replies: dict[str, Confirmation | None] = dict.fromkeys(
+            filter(active.timer.has_measured_audit, message.refusals)
+        )
+        for slot, own in timed_out:
+            if (
+                slot.participant in replies
+                and (requested := message.refusals[slot.participant]).reason in TIMEOUT_REASONS
+            ):
+                refusal = requested if requested.reason in (own.reason, Reason.ROUND_TIMEOUT) else own
+                digest = compute_verdict_digest(slot, Verdict(refusal))
+                replies[slot.participant] = refusal, self._keys.signer.sign_message(digest)
+        return build_reply(replies)

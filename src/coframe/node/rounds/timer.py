@@ -42,6 +42,7 @@ class _Step:
     audit_started_at: float
     earlier_site_time_s: float  # What the site itself took for its earlier answers.
     transfers: dict[tuple[int, int], _Transfer] = field(default_factory=dict)  # By node and worker index.
+    missed_s: float = 0.0  # The round time since ``audit_started_at`` that this node took from other nodes.
 
     def is_in_transfer(self, now: float) -> bool:
         return any(now - transfer.reported_at <= REPORT_LIFETIME_S for transfer in self.transfers.values())
@@ -73,7 +74,7 @@ class RoundTimer:
             return
         step = _Step(slot, now, self._get_disturbed_time(now), now, 0.0)
         if (answered := self._challenges.get(slot.participant)) is not None:
-            step.audit_started_at = answered.audit_started_at
+            step.audit_started_at, step.missed_s = answered.audit_started_at, answered.missed_s
             step.earlier_site_time_s = answered.earlier_site_time_s + self._get_site_time(answered, now)
         (self._challenges if slot.is_saved else self._uploads)[slot.participant] = step
 
@@ -103,6 +104,12 @@ class RoundTimer:
         """This node missed the ``duration_s`` before ``now``, so it counts none of that time against a site."""
         already_counted_s = min(duration_s, max(0.0, self._disturbed_until - (now - duration_s)))
         self._disturbed_s += duration_s - already_counted_s
+        for step in self._challenges.values():
+            step.missed_s += duration_s
+
+    def has_measured_audit(self, participant: str) -> bool:
+        """Return False if this node's clock is slow or another one's is fast, so that it cannot judge a timeout."""
+        return (step := self._challenges.get(participant)) is None or step.missed_s < FAILURE_TIMEOUT_S
 
     def record_node_loss(self, node_index: int, now: float, worker_index: int | None = None) -> None:
         """The sites that were sending to ``node_index``, or to its worker ``worker_index``, must start again."""
