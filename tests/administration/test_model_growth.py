@@ -111,6 +111,11 @@ def test_growth_names_the_declining_sites_and_refuses_other_changes(tmp_path):
             with pytest.raises(CoframeError, match=message):
                 pool.run_command("grow-model", "--set", assignment)
 
+        pool.run_command("revoke", "south")
+        assert not pool.run_json_command("grow-model", "--set=model.hidden_width=3072", "--dry-run")["declining_sites"]
+        with pytest.raises(CoframeError, match="nothing was changed"):
+            pool.run_command("grow-model", "--set=model.hidden_width=3072", "--set=rounds.deadline_s=0.01")
+
         wider = replace(before.model, hidden_width=192)
         for config, message in (
             (replace(before, model=wider), "model is .* but it is fixed"),

@@ -16,6 +16,7 @@ from coframe.protocol.model_config import ModelConfig
 EXPORT_FORMAT = "coframe world model 2"
 ENCODER_EXPORT_FORMAT = "coframe world model 3"  # A reader of format 2 would take the embeddings for pixels.
 MEAN_TENSOR_NAME = "stem.frame.mean"
+FRAME_UNIT = 2.0 ** -(ACTIVATION_BITS + FRAME_PROJECTION_SHIFT)  # Of the frame and state projections.
 
 
 def fold_frame_offset(tensors: Mapping[str, NDArray[Any]], offset: NDArray[np.floating]) -> dict[str, NDArray[Any]]:
@@ -48,17 +49,16 @@ def export_model(
     which needs it, gives a site's features that mean.
     """
     action_projection = stem.action_projection if action_map is None else stem.action_projection @ action_map
-    frame_unit = 2.0 ** -(ACTIVATION_BITS + FRAME_PROJECTION_SHIFT)
     tensors = {
-        "stem.frame.weight": np.moveaxis(stem.frame_projection, -1, 0) * frame_unit,
-        "stem.frame.bias": stem.frame_bias * frame_unit,
+        "stem.frame.weight": np.moveaxis(stem.frame_projection, -1, 0) * FRAME_UNIT,
+        "stem.frame.bias": stem.frame_bias * FRAME_UNIT,
         "stem.action.center": stem.action_center,
         "stem.action.scale": stem.action_scale,
         "stem.action.weight": action_projection.T * 2.0**-ACTIVATION_BITS,
     }
     if stem.state is not None:
         tensors["stem.state.center"], tensors["stem.state.scale"] = stem.state.center, stem.state.scale
-        tensors["stem.state.weight"] = stem.state.projection.T * frame_unit
+        tensors["stem.state.weight"] = stem.state.projection.T * FRAME_UNIT
     for layer, matrix in zip(list_layers(model), split_layers(model, weights), strict=True):
         values = quantize_weights(matrix) * np.float32(2.0**-WEIGHT_BITS)
         tensors[f"{layer.name}.weight"], tensors[f"{layer.name}.bias"] = values[:-1].T, values[-1]

@@ -96,6 +96,21 @@ def _convert_latents(latents: ArrayLike, width: int) -> Float32Array:
     return values
 
 
+def read_export(path: str | os.PathLike[str]) -> tuple[dict[str, NDArray[Any]], dict[str, str]]:
+    """Return the tensors and the metadata of a safetensors export."""
+    try:
+        with safe_open(path, "numpy") as file:
+            metadata = file.metadata() or {}
+            if (actual := metadata.get("coframe_format")) not in _FORMATS:
+                raise IntegrityError(
+                    f"{path} has coframe_format {actual!r}, expected one of {list(_FORMATS)} {UPGRADE_ADVICE}"
+                )
+            names = file.keys()
+            return {name: file.get_tensor(name) for name in names}, _FORMATS[actual] | metadata
+    except SafetensorError as error:
+        raise IntegrityError(f"{path} is not a complete safetensors file: {error}") from error
+
+
 class WorldModel:
     """An encoder from camera frames to latents, a predictor of the next latent, and a decoder."""
 
@@ -109,17 +124,7 @@ class WorldModel:
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "WorldModel":
         """Read a file from `coframe model export`."""
-        try:
-            with safe_open(path, "numpy") as file:
-                metadata = file.metadata() or {}
-                if (actual := metadata.get("coframe_format")) not in _FORMATS:
-                    raise IntegrityError(
-                        f"{path} has coframe_format {actual!r}, expected one of {list(_FORMATS)} {UPGRADE_ADVICE}"
-                    )
-                names = file.keys()
-                return cls({name: file.get_tensor(name) for name in names}, _FORMATS[actual] | metadata)
-        except SafetensorError as error:
-            raise IntegrityError(f"{path} is not a complete safetensors file: {error}") from error
+        return cls(*read_export(path))
 
     @property
     def action_width(self) -> int:

@@ -16,7 +16,8 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
 from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.formats import get_round_format
-from coframe.model.data import Episodes, EpisodeSource
+from coframe.model.data import Episodes, EpisodeSource, compute_mean_frame
+from coframe.model.imported_model import ImportedModel
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
@@ -84,6 +85,7 @@ class _Request(NamedTuple):
     progress: StageCallback
     thread_count: int
     format_version: RoundVersion
+    imported: ImportedModel | None
 
 
 def get_cache_directory() -> Path:
@@ -178,7 +180,7 @@ def build_withheld_blob(model: ModelConfig, episodes: Episodes) -> bytes:
     return encode_withheld_episodes(thin_episodes(episodes, MAX_WITHHELD_EPISODE_COUNT))
 
 
-def _check_memory(weight_count: int) -> None:
+def check_calibration_memory(weight_count: int) -> None:
     if (required := estimate_calibration_memory(weight_count)) > (available := get_available_memory()):
         raise CoframeError(
             f"the model has {weight_count:,} weights, whose calibration needs about {required / 1e9:.1f} GB of memory, "
@@ -187,13 +189,16 @@ def _check_memory(weight_count: int) -> None:
 
 
 def _compute_tensors(request: _Request) -> Tensors:
-    model, recipe, seed, public, progress, thread_count, format_version = request
-    _check_memory(get_parameter_count(model))
+    model, recipe, seed, public, progress, thread_count, format_version, imported = request
+    check_calibration_memory(get_parameter_count(model))
     site_count, round_count = choose_calibration_size(create_open_config(model, recipe, format_version=format_version))
     progress("Preparing public episodes", 0, 1)
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)
     progress("Preparing public episodes", 1, 1)
-    genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
+    if imported is None:
+        genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
+    else:
+        genesis = imported.compute_weights(model, compute_mean_frame(split.validation.frame_features), seed)
     probe_count = get_round_format(format_version).combining.get_probe_count(model)
     assets_bytes = encode_assets(build_assets(model, split.stem, split.validation, genesis, probe_count))
     definition = PoolDefinition(create_open_config(model, recipe, assets_bytes, format_version), assets_bytes, genesis)
@@ -249,12 +254,14 @@ def create_pool_definition(
     format_version: RoundVersion = FORMAT_VERSION,
     withheld: Episodes | None = None,
     site_count: int = 0,
+    imported: ImportedModel | None = None,
 ) -> PoolDefinition:
     """Pre-train a genesis and calibrate the gates on ``public``, or on synthetic warehouses if it is None.
 
     Raises ``CalibrationError`` if the simulated pool does not improve. Speed benchmarks, whose sites train too few
     steps to learn, pass ``require_improvement=False``. The result does not depend on ``thread_count``.
     ``withheld`` chooses the best revision, in place of the part of ``public`` that the pool does not publish.
+    ``imported`` replaces the pre-training. It has the stem of ``public``, and need not improve on that data.
     """
     withholds_episodes = get_round_format(format_version).combining.withholds_episodes
     if withheld is not None and not withholds_episodes:
@@ -268,14 +275,15 @@ def create_pool_definition(
         progress or (lambda *_: None),
         thread_count or count_available_cores(),
         format_version,
+        imported,
     )
-    if cache_directory is None:
+    if cache_directory is None or imported is not None:
         tensors = _compute_tensors(request)
     else:
         path = cache_directory / f"{_derive_cache_key(request)}.safetensors"
         tensors = _load_or_compute(path, lambda: _compute_tensors(request))
     before, after = tensors["ratios"]
-    if require_improvement and after > max(before * (1 - _MIN_IMPROVEMENT), _CONVERGED_RATIO):
+    if require_improvement and imported is None and after > max(before * (1 - _MIN_IMPROVEMENT), _CONVERGED_RATIO):
         cause = (
             f"the recipe (local_steps {recipe.local_steps}, step_size {recipe.step_size}) does not improve the model"
         )

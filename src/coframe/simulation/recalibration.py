@@ -10,6 +10,7 @@ from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size, create_open_gates
+from coframe.simulation.genesis import check_calibration_memory
 from coframe.simulation.public_data import create_calibration_sites
 
 _CALIBRATED_FIELDS = (
@@ -38,6 +39,7 @@ def recalibrate_gates(definition: PoolDefinition, progress: StageCallback) -> Ga
     Of its public logs, a pool stores only the validation and the withheld episodes. The simulated sites never train on
     the episodes that score them, because their deltas would score better than those of real sites.
     """
+    check_calibration_memory(len(definition.genesis_weights))
     config, assets = definition.config, decode_assets(definition.assets_bytes)
     if definition.withheld_bytes is not None:
         episodes = decode_withheld_episodes(definition.withheld_bytes)

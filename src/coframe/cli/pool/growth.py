@@ -19,6 +19,7 @@ from coframe.client.transport import PoolClient
 from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.formats.growth import grow_config
+from coframe.formats.schedule import SiteResources, check_schedule
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.config_files import ConfigError, convert_config, suggest_nearest
@@ -95,6 +96,14 @@ def _describe_declining_sites(sites: Sequence[DecliningSite]) -> str:
     return "\n".join(lines) or "No site's reported or default limits decline the grown model."
 
 
+def _describe_schedule_problem(config: PoolConfig) -> str | None:
+    try:
+        check_schedule(config, SiteResources())
+    except ConfigError as error:
+        return f"The grown model does not fit the schedule, which --set rounds.KEY=VALUE changes: {error}"
+    return None
+
+
 def grow_model(credentials: Path, assignments: Sequence[str], is_dry_run: bool, is_forced: bool, as_json: bool) -> None:
     if not (widths := list(filter(_is_model_assignment, assignments))):
         raise CoframeError(f"no width is given, expected --set with one of {', '.join(_WIDTH_KEYS)}")
@@ -107,7 +116,9 @@ def grow_model(credentials: Path, assignments: Sequence[str], is_dry_run: bool, 
 
     before, after, declining_sites = run_with_client(credentials, inspect_pool)
     click.echo(_describe_declining_sites(declining_sites), err=as_json)
-    if declining_sites and not (is_forced or is_dry_run):
+    if schedule_problem := _describe_schedule_problem(after):
+        click.echo(schedule_problem, err=True)
+    if (declining_sites or schedule_problem) and not (is_forced or is_dry_run):
         raise CoframeError("nothing was changed, since a growth cannot be undone; --force grows the model anyway")
 
     async def set_grown_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:

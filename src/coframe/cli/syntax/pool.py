@@ -86,6 +86,7 @@ _SETUP_COMMANDS = (
         create_single_option(
             "--encoder", FILE, "A pretrained ONNX vision encoder, instead of the pixel stem. Needs --public-logs."
         ),
+        create_single_option("--from-model", FILE, "Start from the stem and the weights of a `model export`."),
         Option(["--sites", "site_count"], type=int, help="Expected sites, for the storage estimate and the rounding."),
         Option(["--quorum"], type=int, help="The fewest organizations in a revision (half of them, and at least 3)."),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
@@ -386,7 +387,7 @@ _ROUND_COMMANDS = (
             help="Such as model.hidden_width=512, model.latent_width=128, or a key of `pool configure`.",
         ),
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only say which sites would decline the result."),
-        Option(["--force", "is_forced"], is_flag=True, help="Grow although a site would decline the result."),
+        Option(["--force", "is_forced"], is_flag=True, help="Grow although sites would decline or miss the rounds."),
         JSON_OPTION,
     ),
     LazyCommand(
