@@ -326,7 +326,10 @@ class _ChangeVerifier:
                 _require(not is_looser, "it loosens a check without a second administrator")
             anchor = replace(anchor, config=requested.config)
         if requested.requires_approval != previous.requires_approval:
-            _require(requested.requires_approval or is_approved, "it ends the approvals without a second administrator")
+            _require(
+                is_approved or not anchor.requires_approval or requested.requires_approval,
+                "it ends the approvals without a second administrator",
+            )
             anchor = replace(anchor, requires_approval=bool(requested.requires_approval))
         if requested.last_round != previous.last_round:
             anchor = replace(anchor, last_round=requested.last_round)

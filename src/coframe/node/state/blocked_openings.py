@@ -16,8 +16,8 @@ class BlockedOpening(Message, frozen=True):
 
 def describe_unauthorized_state(cause: str) -> str:
     return (
-        f"No round opens, because {cause}. Unless a command with the root key was interrupted, a host has written to "
-        "etcd. Remove it, correct the members and the settings, and run `coframe pool adopt`."
+        f"No round opens, because {cause}. Unless this follows a recovery or an interrupted command, a host has "
+        "written to etcd. Correct the members and the settings, and run `coframe pool adopt`."
     )
 
 
