@@ -40,6 +40,7 @@ from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 
 LINK_QUEUE_S = 0.03
+EXACT_PAYLOAD_SIZE = 81_940_032
 
 
 def measure_cpu_time(processes: list[psutil.Process]) -> float:
@@ -110,8 +111,11 @@ def describe_wave(sites: list[list[Exchange]], body_size: int) -> str:
 
 async def run_waves(directory: Path, arguments: argparse.Namespace) -> None:
     model, policy = MODEL_PRESETS["full"], RoundPolicy(1, interval_ms=0)
+    recipe = Recipe(local_steps=20)
+    if arguments.sizes[0] == EXACT_PAYLOAD_SIZE:
+        recipe = replace(recipe, delta_encoding="exact")
     definition = create_pool_definition(
-        model, Recipe(local_steps=20), policy, 1, cache_directory=get_cache_directory(), require_improvement=False
+        model, recipe, policy, 1, cache_directory=get_cache_directory(), require_improvement=False
     )
     options = NodeOptions(api_worker_count=arguments.workers, evaluator_thread_count=1)
     credentials = create_pool(directory, definition, arguments.nodes, True, options=options, last_round=0)
@@ -158,7 +162,11 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=60, help="in each wave")
     parser.add_argument("--waves", type=int, default=3)
     parser.add_argument(
-        "--sizes", type=int, nargs=4, default=[5_400_000, 11_000, 21_000, 2_300_000], help="payload, then answers"
+        "--sizes",
+        type=int,
+        nargs=4,
+        default=[5_400_000, 11_000, 21_000, 2_300_000],
+        help=f"payload, then answers. {EXACT_PAYLOAD_SIZE} selects the exact encoding.",
     )
     parser.add_argument("--link-mb-s", type=float, nargs="+", help="for each node")
     parser.add_argument("--uplink-mbit-s", type=float, help="for each site")

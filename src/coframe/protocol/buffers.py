@@ -16,8 +16,8 @@ import weakref
 from collections import deque
 from functools import cache
 
-MIN_RECYCLED_SIZE = 1 << 18
-MIN_SIZE_STEP = 1 << 16
+MIN_RECYCLED_SIZE = 1 << 16
+MIN_SIZE_STEP = 1 << 14
 # Untouched pages occupy no memory, but count against RLIMIT_DATA. So the arenas start small.
 MIN_ARENA_SIZE = 64 << 20
 MAX_ARENA_SIZE = 512 << 20  # Unless one buffer is larger.

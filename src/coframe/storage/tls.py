@@ -19,6 +19,8 @@ from coframe.concurrency.name_lookups import resolve_host
 HANDSHAKE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 30.0
 RECEIVE_SIZE = 256 << 10
+# A request that waits for its permit holds its first read. So after each reply, reads start with this size, and double.
+FIRST_RECEIVE_SIZE = 32 << 10
 # Records in one system call. A connection holds them while its socket is full, so many such connections use fewer.
 MAX_SEND_RECORD_COUNT, MIN_SEND_RECORD_COUNT = 16, 2
 BLOCKED_RECORD_BUDGET = 512
@@ -62,6 +64,8 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._timer: asyncio.TimerHandle
         self._error: Exception | None = None
         self._unread = _NO_BYTES  # Ciphertext.
+        self._min_receive_size = RECEIVE_SIZE if isinstance(protocol, asyncio.BufferedProtocol) else FIRST_RECEIVE_SIZE
+        self._receive_size = self._min_receive_size
         self._unsent: deque[memoryview] = deque()  # Plaintext.
         self._is_established = self._is_closing = self._has_sent_close = self._has_received_close = False
         self._is_reading_paused = self._is_writing_paused = self._is_socket_full = False
@@ -88,9 +92,11 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
             self.handshake.set_result(error or ConnectionResetError("the connection closed during the TLS handshake"))
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _thread_state.ciphertext
+        return _thread_state.ciphertext[: self._receive_size]
 
     def buffer_updated(self, nbytes: int) -> None:
+        if nbytes == self._receive_size:
+            self._receive_size = min(2 * nbytes, RECEIVE_SIZE)
         if self._has_sent_close:  # The peer has replied to close_notify, or ignores it.
             self._tcp.close()
         elif not self._is_closing:
@@ -148,6 +154,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self.writelines((data,))
 
     def writelines(self, list_of_data: Iterable[bytes | bytearray | memoryview]) -> None:
+        self._receive_size = self._min_receive_size
         if not self.is_closing():
             self._unsent.extend(memoryview(data).cast("B") for data in list_of_data if len(data))
             self._send_output()

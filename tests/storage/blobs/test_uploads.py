@@ -6,8 +6,10 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs import ingest
 from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.layout import STRIPE_SIZE
+from coframe.storage.blobs.messages import WriteChunk
 from coframe.storage.blobs.upload_scheduler import PAYLOAD_CAPACITY_BYTES, Permit, Priority, UploadScheduler
 from tests.storage.blobs.store_cluster import (
     PartReader,
@@ -284,3 +286,50 @@ async def test_lack_of_a_majority_requests_no_space(start_cluster):
     await wait_until(lambda: 1 in store.peers.list_live_nodes())
     assert not await store.has_capacity(3_000_000)
     assert store.directory.space.is_space_requested()
+
+
+async def test_slow_streams_that_start_one_after_another_share_the_buffer_budget(start_cluster, monkeypatch):
+    monkeypatch.setattr(ingest, "BUFFER_BUDGET_BYTES", budget_bytes := 2 << 20)
+    monkeypatch.setattr(ingest._Sender, "_record_read", lambda sender, *_: setattr(sender, "is_fast", False))
+    store, (blob, _) = (await start_cluster(1)).stores[0], create_blob(STRIPE_SIZE)
+    buffer_sizes, uploads = asyncio.Queue(), []
+
+    async def read_body(buffer, _timeout_s):
+        if len(buffer) == STRIPE_SIZE:  # The first read shows that the sender is slow.
+            return 0
+        buffer_sizes.put_nowait(len(buffer))
+        return await asyncio.Future()
+
+    total_bytes = 0
+    for index in range(stream_count := 16):
+        uploads.append(asyncio.create_task(store.receive_upload(f"upload {index}", blob, 0, read_body)))
+        total_bytes += await buffer_sizes.get()
+    for upload in uploads:
+        upload.cancel()
+    await asyncio.wait(uploads)
+    assert total_bytes <= budget_bytes + stream_count * ingest.MIN_SEGMENT_SIZE
+
+
+async def test_each_stripe_that_a_slow_upload_replicates_has_a_permit(start_cluster, monkeypatch):
+    monkeypatch.setattr(ingest._Sender, "_record_read", lambda sender, *_: setattr(sender, "is_fast", False))
+    store, (blob, data) = (await start_cluster(1)).stores[0], create_blob(3 * STRIPE_SIZE)
+    scheduler, send_request, used_bytes = UploadScheduler(), store.peers.send_request, []
+    has_sent_all = asyncio.Event()
+
+    async def delay_second_stripe(node_index, request, *body):
+        if isinstance(request, WriteChunk) and request.stripe_index == 1:
+            await has_sent_all.wait()
+            used_bytes.append(scheduler._used_bytes)
+        return await send_request(node_index, request, *body)
+
+    async def stream_parts():
+        for start in range(0, len(data), 1 << 20):
+            if start == len(data) - (1 << 20):
+                has_sent_all.set()
+            yield data[start : start + (1 << 20)]
+
+    monkeypatch.setattr(ingest, "BUFFER_BUDGET_BYTES", 1 << 20)
+    monkeypatch.setattr(store.peers, "send_request", delay_second_stripe)
+    permit = Permit(scheduler, Priority.NEW_PAYLOAD, blob.size)
+    await store.receive_upload("upload", blob, 0, PartReader(stream_parts()), permit)
+    assert used_bytes[0] >= STRIPE_SIZE

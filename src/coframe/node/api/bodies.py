@@ -13,6 +13,7 @@ BODY_IDLE_TIMEOUT_S = 30.0
 # aiohttp discards its buffer at a disconnect. With this limit it stops reading the socket while it has unread bytes, so
 # it sees the disconnect only after the handler has taken them.
 READ_BUFFER_SIZE = 1
+_NO_BYTES = memoryview(b"")
 
 
 class InterruptedTransferError(UnavailableError):
@@ -27,7 +28,7 @@ class RequestBody:
         self.wait_s = 0.0  # Spent in reads that have ended.
         self.idle_s = 0.0  # Spent in reads since the last byte.
         self._content = request.content
-        self._pending = memoryview(b"")  # Received, but not yet read.
+        self._pending = _NO_BYTES  # Received, but not yet read.
 
     async def read_into(self, buffer: memoryview, timeout_s: float) -> int:
         """A ``BodyReader``."""
@@ -37,7 +38,8 @@ class RequestBody:
                 while byte_count < len(buffer) and (self._pending or await self._receive_chunk()):
                     size = min(len(self._pending), len(buffer) - byte_count)
                     buffer[byte_count : byte_count + size] = self._pending[:size]
-                    self._pending, byte_count = self._pending[size:], byte_count + size
+                    # An empty slice would keep the whole chunk in memory.
+                    self._pending, byte_count = self._pending[size:] or _NO_BYTES, byte_count + size
                     self.received_size += size
                 if buffer and not byte_count:
                     raise EOFError if self._content.at_eof() else ConnectionResetError("the connection is closed")

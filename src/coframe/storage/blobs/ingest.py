@@ -7,8 +7,8 @@ at offset 0 is replicated stripe by stripe while it arrives, and a resumed one o
 import asyncio
 import mmap
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, nullcontext, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager, nullcontext, suppress
 from weakref import WeakValueDictionary
 
 from blake3 import blake3
@@ -33,7 +33,7 @@ READ_INTERVAL_S = 0.5  # After a pause of this length, what a sender has sent is
 MIRROR_DELAY_S = 1.0
 MIRRORED_SEGMENT_COUNT = 16  # A node's death loses the segment that it receives, and those on their way to the mirror.
 MIN_SEGMENT_SIZE = 32 << 10
-BUFFER_BUDGET_BYTES = 24 << 20  # Streams without a permit divide this between them.
+BUFFER_BUDGET_BYTES = 16 << 20  # Streams without a permit divide this between them.
 # A sender that is slower than these allow passes its permit on.
 SENDER_GRACE_S = 0.25
 SENDER_GRACE_BYTES = 256 << 10  # A congested link loses packets, and so stalls even a fast sender.
@@ -56,8 +56,20 @@ class UploadReceiver:
         self.exchange = exchange
         self.arrival_rates = ArrivalRates()
         self.stream_count = 0
+        self._buffered_bytes = 0
         # By upload key. A request without a body can start an assembly, which reads and replicates the whole blob.
         self.assembly_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    @contextmanager
+    def reserve_buffer(self, max_size: int) -> Iterator[int]:
+        """Yield the size of a slow stream's next buffer. Earlier streams may still hold more than an equal share."""
+        size = min(max_size, BUFFER_BUDGET_BYTES // self.stream_count, BUFFER_BUDGET_BYTES - self._buffered_bytes)
+        size = max(size - size % mmap.PAGESIZE, MIN_SEGMENT_SIZE)  # Direct I/O reads whole pages.
+        self._buffered_bytes += size
+        try:
+            yield size
+        finally:
+            self._buffered_bytes -= size
 
     def get_min_sender_rate(self) -> float:
         if (peer_rate := self.arrival_rates.estimate_connection_rate()) is not None:
@@ -78,11 +90,11 @@ class _Sender:
         self._wait_s = self._idle_s = 0.0
         self._received_size = 0
 
-    def choose_segment_size(self) -> int:
-        size = STRIPE_SIZE if self.is_fast else BUFFER_BUDGET_BYTES // self._receiver.stream_count
-        if self.needs_mirror:
-            size = min(size, self._blob.size // MIRRORED_SEGMENT_COUNT)
-        return max(size - size % mmap.PAGESIZE, MIN_SEGMENT_SIZE)  # Direct I/O reads whole pages.
+    def reserve_segment(self) -> AbstractContextManager[int]:
+        """Yield the size of the next segment. A fast sender's permit covers its memory."""
+        size = min(self._blob.size // MIRRORED_SEGMENT_COUNT, STRIPE_SIZE) if self.needs_mirror else STRIPE_SIZE
+        size = max(size - size % mmap.PAGESIZE, MIN_SEGMENT_SIZE)
+        return nullcontext(size) if self.is_fast else self._receiver.reserve_buffer(size)
 
     async def fill_buffer(self, buffer: memoryview) -> memoryview:
         """Return the filled start of ``buffer``: less than all of it after a pause, a change of class or an error."""
@@ -242,8 +254,9 @@ class UploadStream:
                 await replication.wait_for_window()
             if sender.is_fast:
                 await self._permit.acquire()
-            size = min(sender.choose_segment_size(), blob.size - self._offset, STRIPE_SIZE - self._offset % STRIPE_SIZE)
-            await self._store_segment(await sender.fill_buffer(allocate_buffer(size)))
+            with sender.reserve_segment() as max_size:
+                size = min(max_size, blob.size - self._offset, STRIPE_SIZE - self._offset % STRIPE_SIZE)
+                await self._store_segment(await sender.fill_buffer(allocate_buffer(size)))
         while not await sender.has_ended():
             self._permit.release()
 
@@ -310,12 +323,15 @@ class UploadStream:
 
     @asynccontextmanager
     async def _hold_permit(self) -> AsyncIterator[Callable[[], None]]:
-        await self._permit.acquire()
+        # A slow sender passes its own permit on after each segment, so each of its stripes in flight needs another.
+        is_arriving = not self._sender.is_fast and self._offset < self._blob.size
+        permit = self._permit.create_sibling(STRIPE_SIZE) if is_arriving else self._permit
         try:
-            yield self._permit.release
+            await permit.acquire()
+            yield permit.release
         finally:
-            if not self._sender.is_fast and self._offset < self._blob.size:
-                self._permit.release()
+            if is_arriving:
+                permit.release()
 
     def _read_content(self, stripe_index: int, output: memoryview) -> None:
         try:

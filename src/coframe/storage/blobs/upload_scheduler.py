@@ -69,6 +69,10 @@ class Permit:
                 if not self.waiters:
                     self._scheduler.remove_waiter(self)
 
+    def create_sibling(self, byte_count: int) -> "Permit":
+        """Return a separate permit with the same priority."""
+        return Permit(self._scheduler, self.priority, byte_count)
+
     def release(self) -> None:
         if self.is_held:
             self.is_held = False
