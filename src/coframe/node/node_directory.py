@@ -176,11 +176,22 @@ def _create_context(protocol: int, key_pair_path: Path, ca_path: Path | None) ->
     return context
 
 
+def _read_files(paths: set[Path]) -> dict[Path, bytes]:
+    """Omit the files that are unreadable."""
+    contents = {}
+    for path in paths:
+        with suppress(OSError):
+            contents[path] = path.read_bytes()
+    return contents
+
+
 async def reload_key_pairs() -> None:
     """Make this process's contexts present the key pairs that their files have now, as etcd does."""
-    for context, (path, loaded_content) in list(_LOADED_KEY_PAIRS.items()):
+    loaded_pairs = list(_LOADED_KEY_PAIRS.items())
+    contents = await asyncio.to_thread(_read_files, {path for _, (path, _) in loaded_pairs})
+    for context, (path, loaded_content) in loaded_pairs:
         with suppress(OSError):  # The operator may still be copying the file.
-            if (content := await asyncio.to_thread(path.read_bytes)) != loaded_content:
+            if (content := contents.get(path, loaded_content)) != loaded_content:
                 # A failure would leave ``context`` without a key, so another context tries first.
                 ssl.SSLContext(context.protocol).load_cert_chain(path)
                 context.load_cert_chain(path)

@@ -1,10 +1,11 @@
 """Bounds the connections that no member has used, so that idle or trickling ones cannot exhaust a worker."""
 
-import asyncio
 import time
 
 from aiohttp import web
 from aiohttp.web_protocol import RequestHandler
+
+from coframe.concurrency.ticks import wait_for_tick
 
 ANONYMOUS_TIMEOUT_S = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 2048
@@ -46,7 +47,7 @@ class ConnectionGuard:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(SWEEP_INTERVAL_S)
+            await wait_for_tick(SWEEP_INTERVAL_S)
             cutoff = time.monotonic() - ANONYMOUS_TIMEOUT_S
             for protocol in [protocol for protocol, used_at in self._anonymous.items() if used_at < cutoff]:
                 self._close_anonymous(protocol)

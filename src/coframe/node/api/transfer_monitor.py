@@ -10,7 +10,15 @@ from dataclasses import dataclass, field
 import structlog
 from aiohttp import web
 
-from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, QUIET_PAUSE_S
+from coframe.concurrency.ticks import get_tick_delay
+from coframe.concurrency.timing import (
+    FAILOVER_S,
+    FAILURE_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    QUIET_AFTER_S,
+    QUIET_PAUSE_S,
+    TICK_S,
+)
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.interim_replies import InterimReplies
 from coframe.node.api.request_waits import REQUEST_WAITS, IntervalUnion, RequestWaits
@@ -130,8 +138,8 @@ class TransferMonitor:
         node_index, hang_detector = self._settings.node_index, _HangDetector()
         active_at = reported_at = time.monotonic()
         while True:
-            started_at = time.monotonic()
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            due_at = time.monotonic() + (delay_s := get_tick_delay(HEARTBEAT_INTERVAL_S))
+            await asyncio.sleep(delay_s)
             self._adopt_round(view.state.round_number)
             is_volume_hung = hang_detector.detect_hang()
             self._has_failed |= is_volume_hung
@@ -139,13 +147,13 @@ class TransferMonitor:
             is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
             active_at = now if is_active or self._health.unreported_suspicions else active_at
             pause_s = QUIET_PAUSE_S if now - active_at > QUIET_AFTER_S and view.is_quiet else 0
-            if pause_s and now - reported_at <= pause_s:
+            if pause_s and now - reported_at <= pause_s + TICK_S:
                 continue
             reported_at = now
             for site in self._active_sites.values():
                 for transfer in site.transfers:
                     # This process was saturated or paused for as long as its timer was late.
-                    transfer.waits.add_interval(max(started_at + HEARTBEAT_INTERVAL_S, transfer.started_at), now)
+                    transfer.waits.add_interval(max(due_at, transfer.started_at), now)
                     if transfer.body is None or transfer.body.idle_s == 0:
                         transfer.interim_replies.send_if_due(now)
             report = WorkerReport(

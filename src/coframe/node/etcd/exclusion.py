@@ -13,6 +13,7 @@ import aiohttp
 import structlog
 from msgspec import UNSET
 
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.guard import VoterView
 from coframe.node.etcd.membership import MemberChange, plan_exclusion
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, PROBE_TIMEOUT_S
@@ -96,7 +97,7 @@ class VoterExcluder:
     async def run(self) -> NoReturn:
         async with open_status_session(self._state.ssl_context) as session:
             while True:
-                await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+                await wait_for_tick(IDLE_POLL_INTERVAL_S)
                 if self._state.member.is_leader:
                     with suppress(UnavailableError):
                         await self._exclude_voter(session, SILENCE_TIMEOUT_S)

@@ -13,6 +13,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.agreement import check_agreement, fetch_evidence
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
@@ -416,4 +417,4 @@ class EtcdMember:
                     self._trust_disk = has_override(state.node_set, statuses)
                     self._observed_voters = observed
                     raise UnavailableError(reason)
-            await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)
+            await wait_for_tick(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)

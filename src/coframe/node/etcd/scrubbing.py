@@ -19,6 +19,7 @@ from typing import Any, NoReturn
 import structlog
 
 from coframe.concurrency.tasks import run_until_first, start_task
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, PROBE_REQUEST, fetch_revision, get_read_timeout_s
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.supervisor_api import get_status_timeout_s
@@ -134,7 +135,7 @@ class Scrubber:
                     if (applied_index := self._state.applied_index) != equal_index:
                         with suppress(UnavailableError):
                             equal_index = applied_index if await self.compare_revisions(peers) else None
-                    await asyncio.sleep(REVISION_CHECK_INTERVAL_S)
+                    await wait_for_tick(REVISION_CHECK_INTERVAL_S)
 
     async def compare_revisions(self, peers: Sequence[EtcdGateway]) -> bool:
         """Return whether a majority is equal. All reads are linearizable, so its revisions lie between two own ones."""

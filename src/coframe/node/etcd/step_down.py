@@ -13,6 +13,7 @@ from typing import NoReturn
 
 import structlog
 
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.etcd.process import EtcdProcess
 from coframe.node.etcd.quorum import is_member_leader
@@ -77,7 +78,7 @@ async def step_down_when_blocking(state: SupervisorState, gateway: EtcdGateway, 
     started_at, blocked_at, has_paused = math.inf, -math.inf, False
     counts: dict[str, float] = {}
     while True:
-        await asyncio.sleep(IDLE_POLL_INTERVAL_S if started_at == math.inf else POLL_INTERVAL_S)
+        await wait_for_tick(IDLE_POLL_INTERVAL_S if started_at == math.inf else POLL_INTERVAL_S)
         polled_at, is_follower = time.monotonic(), state.member.has_quorum and not state.member.is_leader
         if is_follower or not await _is_blocking_majority(state, gateway):
             started_at, counts = math.inf, {}

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.concurrency.ticks import get_tick_delay
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.errors import UnavailableError
@@ -128,7 +129,8 @@ class RoundView:
     async def _probe_store(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         # A watch on a member that is cut off stays silent, so only a read shows that this copy is current.
         while True:
-            due_at = time.monotonic() + PROBE_INTERVAL_S  # From the start, since a read between regions is slow.
+            # From the start, since a read between regions is slow.
+            due_at = time.monotonic() + get_tick_delay(PROBE_INTERVAL_S)
             try:
                 await run_until_first(self.refresh(), self._supervise_read(ping_majority))
             except UnavailableError:

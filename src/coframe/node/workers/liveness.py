@@ -1,12 +1,12 @@
 """Detects a worker whose event loop has stopped, from the heartbeats that the worker writes to a pipe."""
 
-import asyncio
 import os
 from contextlib import suppress
 from typing import NoReturn, Self
 
 import psutil
 
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 
 HEARTBEAT_DESCRIPTOR_VARIABLE = "COFRAME_WORKER_HEARTBEAT_DESCRIPTOR"
@@ -24,7 +24,7 @@ async def send_heartbeats() -> NoReturn:
         if descriptor is not None:
             with suppress(OSError):  # The pipe is full while the supervisor is paused.
                 os.write(int(descriptor), b"\0")
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await wait_for_tick(HEARTBEAT_INTERVAL_S)
 
 
 class HeartbeatPipe:
@@ -47,7 +47,7 @@ class HeartbeatPipe:
         """Polls are counted instead of the elapsed time, so a pause of the whole node is no silence."""
         silence_s = cpu_time_s = 0.0
         while silence_s < timeout_s:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await wait_for_tick(HEARTBEAT_INTERVAL_S)
             if self._read_heartbeats():
                 silence_s = 0.0
                 continue

@@ -19,6 +19,7 @@ import uvloop
 
 from coframe.concurrency.processes import raise_open_file_limit
 from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.node_directory import reload_key_pairs
 from coframe.node.workers.liveness import send_heartbeats
 from coframe.protocol.errors import CoframeError
@@ -100,7 +101,7 @@ def _check_file_descriptors() -> bool:
 async def _monitor_process() -> None:
     next_warning_at = 0.0
     while True:
-        await asyncio.sleep(MONITOR_INTERVAL_S)
+        await wait_for_tick(MONITOR_INTERVAL_S)
         if time.monotonic() >= next_warning_at and _check_file_descriptors():
             next_warning_at = time.monotonic() + DESCRIPTOR_WARNING_INTERVAL_S
         await reload_key_pairs()

@@ -18,6 +18,7 @@ from msgspec import UNSET
 
 from coframe.concurrency.retries import RetryPolicy, retry_operation, run_periodically
 from coframe.concurrency.tasks import start_task
+from coframe.concurrency.ticks import wait_for_tick
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import MaintenanceStatus
@@ -269,7 +270,7 @@ class Maintenance:
                 logger.warning("maintenance_delayed", error=error)
             last_error = error
             if self._checks.pending.keys() <= self._checks.retry_times.keys() or error is not None:
-                await asyncio.sleep(PASS_INTERVAL_S)
+                await wait_for_tick(PASS_INTERVAL_S)
 
     async def _maintain_markers(self) -> None:
         """The checks of the rounds report the archive's errors."""
