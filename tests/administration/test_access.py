@@ -62,6 +62,8 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/admin/proposals"): STATUS_READERS,
     ("POST", "/v1/admin/approvals"): ADMINISTRATOR,
     ("POST", "/v1/admin/rejections"): ADMINISTRATOR,
+    ("GET", "/v1/admin/request-hash"): ADMINISTRATOR,
+    ("POST", "/v1/admin/adoptions"): ADMINISTRATOR,
     ("POST", "/v1/admin/organizations"): ADMINISTRATOR,
     ("GET", "/v1/status/members"): STATUS_READERS,
     ("GET", "/v1/status/error-reports"): STATUS_READERS,
