@@ -8,9 +8,11 @@ import struct
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
+from ipaddress import IPv4Address
 
 from coframe.protocol.nodes import NodeAddress
 from coframe.testbed.network.links import Conditions, DirectedLink, LinkTable
+from coframe.testbed.network.namespaces import RUNNER_HOST
 
 SEGMENT_BYTES = 1448
 MIN_QUEUE_S = 0.05  # A link's queue holds one round trip, and at least this.
@@ -18,7 +20,7 @@ READ_BATCH_COUNT = 64
 MAX_FRAME_BYTES = 1 << 17
 # After the virtio header: the IP version and header length, the destination's first three bytes, and the TCP ports.
 _HEADERS = struct.Struct("!10xB15xHBxHH")
-_IPV4_WITHOUT_OPTIONS, _NETWORK_PREFIX = 0x45, 0x0A4D
+_IPV4_WITHOUT_OPTIONS, _NETWORK_PREFIX = 0x45, int(IPv4Address(RUNNER_HOST)) >> 16
 
 
 class PacketRouter:
