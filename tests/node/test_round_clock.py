@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.concurrency.timing import TICK_S
+from coframe.concurrency.timing import FAILOVER_S, TICK_S
 from coframe.node.detection.heartbeats import Heartbeat, NodeProgress
 from coframe.node.rounds import clock, peers
 from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
@@ -124,6 +124,18 @@ def test_disks_that_stay_full_cause_no_offense(node):
 
 def test_disks_that_stay_full_do_not_keep_the_round_open(node):
     assert node.advance_time(MAX_STORAGE_OUTAGE_S + 30, range(3)) == 30
+
+
+def test_jump_after_a_restart_leaves_a_site_the_time_for_a_failover(node):
+    """The restarted node begins at its checkpoint, and so has counted the outage from too early a time."""
+    timer, timeout_s = node.clock._timer, RoundPolicy(1).challenge_timeout_ms // 1000
+    timer.record_slot(SAVED, 0)
+    node.clock.record_late_start()
+    node.available = node.available | {1: replace(HEALTHY, progress=NodeProgress(1, 20_000))}
+    assert node.advance_time(timeout_s + FAILOVER_S - 1) == 20 + timeout_s + FAILOVER_S - 1
+    assert timer.list_timed_out(node.clock.get_time()) == []
+    node.advance_time(2)
+    assert [refusal.reason for _, refusal in timer.list_timed_out(node.clock.get_time())] == [Reason.AUDIT_TIMEOUT]
 
 
 @pytest.mark.parametrize(("peer_round", "expected_s"), [(1, 50), (0, 0)])
