@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from coframe.node.balancing import compute_excess_counts
+from coframe.node.balancing import compute_excess_counts, select_balanced_nodes
 from coframe.node.control import ControlClient
 from coframe.node.detection import detector
 from coframe.node.detection.heartbeats import Heartbeat
@@ -14,6 +14,7 @@ from coframe.node.rounds import peers
 from coframe.node.settings import read_settings
 from coframe.node.state import round_view
 from coframe.node.transfers import CORE_WORKER_INDEX, WORKER_REPORT_PATH, UploadQueues, WorkerReport
+from coframe.protocol.health import HealthView, NodeState
 from coframe.protocol.rounds import Verdict
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
@@ -52,6 +53,16 @@ def test_backlog_is_shared_by_speed(payload_counts, pending_counts, verdict_coun
         for _ in range(count)
     ]
     assert compute_excess_counts(dict(enumerate(payload_counts)), slots) == dict(enumerate(expected))
+
+
+@pytest.mark.parametrize(
+    ("round_trip_ms", "payload_counts", "expected"),
+    [(250, (40, 50, 45), {0, 1}), (250, (40, 50, 10), {0, 1, 2}), (0, (40, 50, 45), {0, 1, 2})],
+)
+def test_sites_move_to_a_distant_region_only_for_a_far_shorter_queue(round_trip_ms, payload_counts, expected):
+    rows = tuple(tuple(round_trip_ms * (first != second) for second in "aab") for first in "aab")
+    view = HealthView(0, (NodeState.HEALTHY,) * 3, (*"aab",), rows)
+    assert select_balanced_nodes(dict(enumerate(payload_counts)), view).keys() == expected
 
 
 def test_payload_counts_add_up_over_the_workers_and_expire():

@@ -5,10 +5,26 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from coframe.node.state.ledger import Slot
+from coframe.protocol.health import HealthView
+from coframe.storage.blobs.placement import MIN_DISTANT_ROUND_TRIP_S, has_distant_regions
 
 PRIOR_VERDICT_COUNT = 16  # Added to each node's verdicts, so that the first few say little about its speed.
 MIN_EXCESS_COUNT = 3
 MIN_EXCESS_FRACTION = 0.1
+MAX_DISTANT_QUEUE_FRACTION = 0.25
+
+
+def select_balanced_nodes(payload_counts: Mapping[int, int], view: HealthView) -> dict[int, int]:
+    """Return ``payload_counts`` without the distant nodes, unless their queues are far shorter than this node's.
+
+    A move to another region spares this one no evaluation, and the payload crosses the link between them twice.
+    """
+    max_count = MAX_DISTANT_QUEUE_FRACTION * payload_counts[view.node_index] if has_distant_regions(view) else math.inf
+    return {
+        index: count
+        for index, count in payload_counts.items()
+        if view.get_round_trip_s(index) < MIN_DISTANT_ROUND_TRIP_S or count <= max_count
+    }
 
 
 def compute_excess_counts(payload_counts: Mapping[int, int], slots: Iterable[Slot]) -> dict[int, int]:

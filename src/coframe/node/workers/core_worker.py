@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
-from coframe.node.balancing import compute_excess_counts
+from coframe.node.balancing import compute_excess_counts, select_balanced_nodes
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH
 from coframe.node.health.links import LINKS_PATH, probe_links
@@ -215,6 +215,7 @@ class CoreWorker:
         )
         payload_counts = self._queues.count_payloads(available - slow, time.monotonic())
         if active is not None and payload_counts.get(node_index):
+            payload_counts = select_balanced_nodes(payload_counts, self.peers.get_health_view())
             excess_counts = compute_excess_counts(payload_counts, active.table.slots.values())
             deficits = tuple(max(0, -excess_counts.get(index, 0)) for index in range(self._runtime.settings.node_count))
             if excess_counts[node_index] > 0 and any(deficits):
