@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.testbed.checker import read_final_state
+from coframe.testbed.history import RequestEnded, read_history
 from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group
 from tests.system.workloads import build_workload, run_workload
 
@@ -35,6 +36,16 @@ def test_sites_that_share_their_weights_send_their_own_deltas(tmp_path: Path) ->
     assert [item.accepted_count for item in summary.rounds] == [3, 3]
     for ended in read_final_state(tmp_path / "bundle").rounds:
         assert len({item.commitment.message.payload for item in ended.report.submissions}) == 3
+
+
+def test_sites_that_preload_hold_the_genesis_before_the_first_round(tmp_path: Path) -> None:
+    workload = build_workload(2, node_count=1)
+    run_workload(replace(workload, run=replace(workload.run, preload_weights=True)), tmp_path)
+    requests = [event for event in read_history(tmp_path / "history.jsonl") if isinstance(event, RequestEnded)]
+    for name in ("simulated-0000", "simulated-0001"):
+        targets = [event.target for event in requests if event.client == name]
+        (download_index,) = [index for index, target in enumerate(targets) if "/blobs/revision/0/" in target]
+        assert not any(target.startswith("/v1/round") for target in targets[:download_index])
 
 
 def test_group_with_an_organization_counts_once(tmp_path: Path) -> None:

@@ -113,10 +113,15 @@ class SiteWorker:
             options = SiteOptions(client_options, cache, executor, disclosure_limits=DISCLOSURE_LIMITS)
             client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
             self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
-            self._barrier.add(Stage.CREATED)
         for site in self._sites.values():
             if isinstance(site, CopyingSite) and site.profile.original_index is not None:
                 self._sites[site.profile.original_index].copiers.append(site)
+        await asyncio.gather(*(self._start_site(site.client) for site in self._sites.values()))
+
+    async def _start_site(self, client: SiteClient) -> None:
+        if self._workload.run.preload_weights:
+            await client.synchronize_weights((await client.pool.get_head()).message.weights)
+        self._barrier.add(Stage.CREATED)
 
     def _create_client(
         self, profile: SiteProfile, administrator: Credentials, assets: PoolAssets, options: SiteOptions

@@ -202,6 +202,7 @@ class RunSpec(Table, frozen=True, kw_only=True):
     burst: bool = False
     await_recovery: bool = False  # Open a round only once all earlier faults have ended and every node is ready.
     real_tcp: bool | UnsetType = UNSET  # Route packets between network namespaces, as any loss_percent does.
+    preload_weights: bool | UnsetType = UNSET  # The sites download the model before the first round opens.
     share_weights: bool | UnsetType = UNSET  # A machine's sites hold one copy of a revision. Default: with "large".
 
 
