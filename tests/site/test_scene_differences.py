@@ -15,7 +15,7 @@ from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.contributor import TrainingJob
 from coframe.site.declaration import load_settings
 from coframe.site.log_contributor import LogContributor
-from coframe.site.scene_differences import MIN_SAMPLE_COUNT, find_scenes, remove_scene_differences
+from coframe.site.scene_differences import MIN_SAMPLE_COUNT, find_scenes, project_frames, remove_scene_differences
 from tests.site.conftest import MODEL
 
 STEM, EPISODE_COUNT = create_stem(MODEL), 1024
@@ -78,9 +78,22 @@ def test_cut_within_an_episode_does_not_join_two_scenes():
     before = sample_transitions(992, 32)
     rows = [np.flatnonzero(get_true_scenes(before, (992, 32)) == scene)[0] for scene in (0, 1)]
     before.next[rows[0]] = before.current[rows[1]]
-    scenes = find_scenes(STEM, before)
+    scenes = find_scenes(*project_frames(STEM, before))
     assert scenes[1, rows[0]] == scenes[0, rows[1]] != scenes[0, rows[0]]
     check_differences_are_removed(before, remove_scene_differences(STEM, before), (992, 32))
+
+
+@pytest.mark.parametrize("episode_counts", [(EPISODE_COUNT,), (768, 256)])
+def test_exposure_that_varies_by_episode_no_longer_scales_the_background(episode_counts):
+    episodes = create_source(*episode_counts).episodes
+    exposures = np.random.default_rng(0).uniform(0.5, 1, EPISODE_COUNT)
+    frames = np.int16(np.rint(exposures[:, None, None] * episodes.frame_features))
+    before = EpisodeSource(replace(episodes, frame_features=frames)).sample_transitions(EXAMPLE_COUNT, b"")
+    after, scenes = remove_scene_differences(STEM, before), get_true_scenes(before, episode_counts)
+    for scene in range(len(episode_counts)):
+        values = exposures[before.transition_ids[scenes == scene] // 8]
+        slopes = [(values - values.mean()) @ item.current[scenes == scene] for item in (before, after)]
+        assert np.linalg.norm(slopes[1]) < 0.3 * np.linalg.norm(slopes[0])
 
 
 def test_episodes_keep_their_content_if_each_has_its_own_scene():
@@ -115,7 +128,7 @@ def test_one_scene_is_nearly_unchanged_if_its_robot_is_mostly_idle():
 def test_constant_features_are_unchanged():
     transitions = sample_transitions(EPISODE_COUNT)
     transitions = replace(transitions, current=0 * transitions.current, next=0 * transitions.next)
-    assert remove_scene_differences(STEM, transitions) is transitions
+    assert measure_changed_share(transitions) == 0
 
 
 def test_sample_with_few_distinct_transitions_is_unchanged():

@@ -3,7 +3,8 @@
 Centering removes only the mean of several backgrounds. The decoder would learn their differences, and show them to
 every member. No transition leads from one scene to another, so the scenes are the connected components of a graph
 whose edges are the transitions. That needs no state and no episode boundaries, and does not depend on a scene's share
-of the sample. journal/scene-components.md has the measured values.
+of the sample. A varying exposure would show a background too, and is removed by regression.
+journal/scene-components.md has the measured values.
 """
 
 from dataclasses import replace
@@ -12,9 +13,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.model.data import Transitions
-from coframe.model.formats import STEM_LIMIT, Int16Array
-from coframe.model.stem import Stem
+from coframe.model.data import Transitions, compute_mean_frame
+from coframe.model.formats import STEM_LIMIT, shift_right
+from coframe.model.stem import FRAME_PROJECTION_SHIFT, Stem
 
 Float32Array = NDArray[np.float32]
 
@@ -30,6 +31,7 @@ _MAX_CUT_SHARE = 1 / 512  # So many of the most unusual changes may be cuts betw
 _LONG_STEP_QUANTILE = 0.95
 # In squared long steps. A change beyond the second is a cut, and connects nothing.
 _MIN_SQUARED_RADIUS, _MAX_SQUARED_STEP = 1.5, 3
+_MIN_EXPOSURE_RATIO, _EXPOSURE_RIDGE = 2, 2  # In median variances of the static directions.
 _MIN_VARIANCE = 1  # Rounding gives a feature a variance of 1/12.
 _ROWS_PER_BLOCK = 4096
 
@@ -90,8 +92,8 @@ def _label_components(is_linked: NDArray[np.bool_], cells: NDArray[np.intp]) -> 
     return labels, np.bincount(labels[cells.ravel()], minlength=len(labels))[labels] <= SMALL_SCENE_SHARE * cells.size
 
 
-def _connect_frames(starts: Float32Array, ends: Float32Array) -> NDArray[np.intp]:
-    """Return [2, example]: the component of each start and each end."""
+def find_scenes(starts: Float32Array, ends: Float32Array) -> NDArray[np.intp]:
+    """Return [2, example]: a scene index for each start and each end, which are from ``project_frames``."""
     is_step = np.square(ends - starts).sum(axis=1) <= _MAX_SQUARED_STEP
     midpoints = (starts + ends)[is_step] / 2  # They have half of the noise.
     centers, squared_radius = _select_cell_centers(np.vstack([midpoints, starts[~is_step], ends[~is_step]]))
@@ -108,31 +110,55 @@ def _connect_frames(starts: Float32Array, ends: Float32Array) -> NDArray[np.intp
     return np.unique(labels[cells], return_inverse=True)[1].reshape(cells.shape)
 
 
-def find_scenes(stem: Stem, transitions: Transitions) -> NDArray[np.intp]:
-    """Return [2, example]: a scene index for each current frame and each next one. The examples' order is random."""
+def project_frames(stem: Stem, transitions: Transitions) -> Float32Array | None:
+    """Return [2, example, direction]: the static part of each current and next frame, less that of a black frame.
+
+    The examples' order is random. The result is None if too few of them are distinct and have a change.
+    """
     mask, frames = stem.image_mask, (transitions.current, transitions.next)
     indices = np.sort(np.unique(transitions.transition_ids, return_index=True)[1])
     indices = indices[((transitions.current != transitions.next) & mask).any(axis=1)[indices]][:MAX_SAMPLE_COUNT]
     if len(indices) < MIN_SAMPLE_COUNT:
-        return np.zeros((2, len(transitions)), np.intp)
+        return None
     current, following = (rows[indices] * mask.astype(np.float32) for rows in frames)
-    basis, mean = _fit_static_basis(current, following - current), current.mean(axis=0)
-    return _connect_frames(*(np.vstack([(block - mean) @ basis for block in _split_rows(rows)]) for rows in frames))
+    if not (basis := _fit_static_basis(current, following - current)).size:
+        return None
+    black = shift_right(stem.frame_bias, FRAME_PROJECTION_SHIFT).astype(np.float32)
+    return np.array([np.vstack([(block - black) @ basis for block in _split_rows(rows)]) for rows in frames])
+
+
+def _measure_exposures(points: Float32Array, scenes: NDArray[np.intp]) -> Float32Array:
+    """Return each frame's exposure, standardized within its scene, or 0 in a scene in which it does not stand out.
+
+    An exposure scales the background without a gap, so it forms no scenes. Each filter avoids the directions in which
+    objects lie, and the ridge keeps it from also canceling the exposure.
+    """
+    counts = np.bincount(scenes)
+    backgrounds = np.array([np.bincount(scenes, column) for column in points.T], np.float32).T / counts[:, None]
+    deviations = points - backgrounds[scenes]
+    variances, directions = np.linalg.eigh(deviations.T @ deviations / len(scenes))
+    noise = np.median(variances) + np.finfo(np.float32).eps
+    filters = backgrounds @ directions / (variances + _EXPOSURE_RIDGE * noise) @ directions.T
+    exposures = np.einsum("ij,ij->i", deviations, filters[scenes])
+    squares = np.bincount(scenes, np.square(exposures)) / counts
+    is_varying = squares > _MIN_EXPOSURE_RATIO * noise * np.square(filters).sum(axis=1)
+    return np.asarray(exposures / np.sqrt(np.where(is_varying, squares, np.inf))[scenes], np.float32)
 
 
 def remove_scene_differences(stem: Stem, transitions: Transitions) -> Transitions:
-    """Return ``transitions`` with the mean image features of the largest scene in every scene."""
-    scenes = find_scenes(stem, transitions)
-    if not scenes.any():
+    """Return ``transitions`` with one background: that of the largest scene, at its mean exposure."""
+    if (points := project_frames(stem, transitions)) is None:
         return transitions
-    frames, counts = (transitions.current, transitions.next), np.bincount(scenes.ravel())
-    sums = [
-        sum(rows[labels == scene].sum(axis=0, dtype=np.int64) for rows, labels in zip(frames, scenes, strict=True))
-        for scene in range(len(counts))
-    ]
-    means = np.array(sums) / counts[:, None]
-    offsets: Int16Array = np.rint((means[counts.argmax()] - means) * stem.image_mask).astype(np.int16)
-    current, following = (
-        (rows + offsets[labels]).clip(-STEM_LIMIT, STEM_LIMIT) for rows, labels in zip(frames, scenes, strict=True)
-    )
-    return replace(transitions, current=current, next=following)
+    scenes, frames = find_scenes(*points), np.array([transitions.current, transitions.next])
+    rows, counts = frames.reshape(scenes.size, -1), np.bincount(scenes.ravel())
+    target = compute_mean_frame(frames[scenes == counts.argmax()])
+    exposures = _measure_exposures(points.reshape(scenes.size, -1), scenes.ravel())
+    for scene in range(len(counts)):
+        indices = np.flatnonzero(scenes == scene)
+        blocks = [(block, exposures[block]) for block in _split_rows(indices)]
+        offset = target - compute_mean_frame(rows[indices])
+        pattern = sum(values @ rows[block] for block, values in blocks) / len(indices)
+        for block, values in blocks:
+            shifted = rows[block] + np.rint(offset - values[:, None] * pattern) * stem.image_mask
+            rows[block] = shifted.clip(-STEM_LIMIT, STEM_LIMIT)
+    return replace(transitions, current=frames[0], next=frames[1])
