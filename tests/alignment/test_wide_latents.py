@@ -105,11 +105,12 @@ def test_earlier_format_has_no_latent_width(version):
         get_round_format(version).check_config(replace(config, model=replace(config.model, latent_width=128)))
 
 
-def test_default_site_declines_a_wide_latent():
-    config = create_open_config(replace(MODEL_PRESETS["small"], latent_width=256), Recipe())
-    check_round_disclosure(config, 10, DisclosurePolicy(allow_any_network=True))
-    with pytest.raises(DisclosureError, match="latent_width is 256, expected at most 64"):
-        check_round_disclosure(config, 10, DisclosurePolicy())
+def test_default_site_accepts_the_measured_preset_and_declines_a_deeper_autoencoder():
+    model = MODEL_PRESETS["large"]
+    check_round_disclosure(create_open_config(model, Recipe()), 10, DisclosurePolicy())
+    deeper = replace(model, architecture=replace(model.get_architecture(), decoder_depth=2))
+    with pytest.raises(DisclosureError, match="decoder_depth is 4, expected at most 3"):
+        check_round_disclosure(create_open_config(deeper, Recipe()), 10, DisclosurePolicy())
 
 
 @pytest.fixture(scope="module")

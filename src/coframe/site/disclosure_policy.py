@@ -13,7 +13,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.gate_config import Q24_ONE
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import DEFAULT_LATENT_WIDTH, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.clock import get_unix_time_ms
 
@@ -26,7 +26,10 @@ DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
 DEFAULT_MIN_TRANSITION_COUNT = 128_000
 _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 # The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
-_MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH, _MAX_LATENT_WIDTH = 4, 3072, 1024, 64
+# journal/recipe-limits.md and journal/wide-model-privacy.md have the values.
+_MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH = 4, 3072, 1024
+# Those of the preset `large`. A wide latent with one more layer in the autoencoder memorizes more.
+_MAX_PREDICTOR_WIDTH, _MAX_WIDE_PREDICTOR_DEPTH, _MAX_WIDE_LATENT_DEPTH = 7552, 6, 3
 
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
@@ -145,13 +148,16 @@ def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy
 
 def _check_network(model: ModelConfig) -> None:
     network = model.get_architecture()
+    max_predictor_width = (
+        _MAX_HIDDEN_WIDTH if network.predictor_depth > _MAX_WIDE_PREDICTOR_DEPTH else _MAX_PREDICTOR_WIDTH
+    )
+    max_depth = _MAX_WIDE_LATENT_DEPTH if model.get_latent_width() > DEFAULT_LATENT_WIDTH else _MAX_AUTOENCODER_DEPTH
     for name, value, limit in (
-        ("encoder_depth + decoder_depth", network.encoder_depth + network.decoder_depth, _MAX_AUTOENCODER_DEPTH),
+        ("encoder_depth + decoder_depth", network.encoder_depth + network.decoder_depth, max_depth),
         ("hidden_width", model.hidden_width, _MAX_HIDDEN_WIDTH),
-        ("predictor_width", network.predictor_width or 0, _MAX_HIDDEN_WIDTH),
+        ("predictor_width", network.predictor_width or 0, max_predictor_width),
         ("decoder_width", network.decoder_width or 0, _MAX_HIDDEN_WIDTH),
         ("feature_width", model.feature_width, _MAX_FEATURE_WIDTH),
-        ("latent_width", model.get_latent_width(), _MAX_LATENT_WIDTH),
     ):
         if value > limit:
             raise DisclosureError(
