@@ -135,7 +135,7 @@ PLANTED_DEFECTS = {
         23,
         [
             Edit(CheckerSelection, "_update_selection", {"self._peers.node_index not in available": "self.nodes"}),
-            Edit(CrossCheck, "_hedge_overdue_results", {"is_hedged = True": "is_hedged = False"}),
+            Edit(CrossCheck, "_hedge_overdue_results", {"hedged_at = now": "hedged_at = None"}),
             Edit(Evaluator, "_adopt_stalled_slots", {"self._table.queues.items()": "()"}),
         ],
     ),

@@ -237,15 +237,15 @@ def test_deltas_that_wait_for_their_audit_stay_within_the_memory_limit(monkeypat
 
     async def record_count(self, participant):
         await evaluate_gates(self, participant)
-        held_counts.append(len(self._gated))
+        held_counts.append(sum(not self._table.slots[site].is_answered for site in self._retained))
 
     monkeypatch.setattr(Evaluator, "_evaluate_gates", record_count)
     for max_bytes, is_limited in ((1 << 30, False), (1, True)):
-        monkeypatch.setattr(evaluator, "MAX_GATED_BYTES", max_bytes)
+        monkeypatch.setattr(evaluator, "MAX_RETAINED_BYTES", max_bytes)
         held_counts.clear()
         report, _, violation = run_regions(0, "abc", training_s=0.001)
         require_right_round(report, violation)
-        assert (max(held_counts) == 1) == is_limited
+        assert (max(held_counts) == 0) == is_limited
 
 
 def test_node_whose_inputs_have_changed_restarts_once_its_verdict_is_contradicted(monkeypatch):

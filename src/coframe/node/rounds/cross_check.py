@@ -35,7 +35,7 @@ ATTESTATIONS_PATH = "/attestations"
 MAX_REQUEST_COUNT = 4  # To one node at a time. Further attestations wait, and then share a request.
 MAX_HEDGED_COUNT = 16  # Verdicts that are only overdue. More would add to the overload that may have delayed them.
 HEDGING_FACTOR = 4  # A verdict is overdue after this many times the usual duration of an evaluation.
-EARLY_HEDGING_FACTOR = 5  # Times longer, while the close is far and verdicts flow. Each hedge fetches the blobs again.
+EARLY_HEDGING_FACTOR = 5  # Each further evaluation fetches the blobs again.
 RETRY_DELAY_S = 2 * HEARTBEAT_INTERVAL_S
 # No node can recompute these refusals. They have no measurements, so they only leave a delta out.
 OBSERVED_REASONS = (
@@ -103,6 +103,13 @@ class CrossCheck:
     @property
     def hedging_delay_s(self) -> float:
         return max(FAILURE_TIMEOUT_S, HEDGING_FACTOR * self._duration_s)
+
+    @property
+    def overdue_delay_s(self) -> float:
+        """The time after which further nodes evaluate a delta. A backlog that moves does not delay a distant close."""
+        advanced_at = max(self._table.advanced_at.values(), default=-math.inf)
+        is_urgent = self.is_near_close or time.monotonic() - advanced_at >= self.hedging_delay_s
+        return self.hedging_delay_s * (1 if is_urgent else EARLY_HEDGING_FACTOR)
 
     def needs_evaluation(self, participant: str) -> bool:
         """Return whether a verdict of this node would add anything to what it knows."""
@@ -219,9 +226,7 @@ class CrossCheck:
 
     def _hedge_overdue_results(self) -> None:
         """The other evaluator works on the oldest delta, so a third region takes the newest ones that are overdue."""
-        now, delay_s = time.monotonic(), self.hedging_delay_s
-        if not self.is_near_close and now - max(self._table.advanced_at.values(), default=-math.inf) < delay_s:
-            delay_s *= EARLY_HEDGING_FACTOR
+        now, delay_s = time.monotonic(), self.overdue_delay_s
         unhedged = [result for result in self._results.values() if result.hedged_at is None]
         free_count = max(0, MAX_HEDGED_COUNT - (len(self._results) - len(unhedged)))
         for result in [item for item in reversed(unhedged) if item.computed_at < now - delay_s][:free_count]:

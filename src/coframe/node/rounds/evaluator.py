@@ -1,8 +1,8 @@
 """Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
 Near the round's close, a thread without a fully answered delta runs the gates on one that its site is still answering
-for, which leaves only the audit. Earlier that would shorten nothing. The decoded delta stays in memory for the audit,
-so the number of such deltas is limited.
+for, which leaves only the audit. Earlier that would shorten nothing. The decoded delta stays in memory for the audit
+if there is room, and is otherwise decoded again.
 """
 
 import asyncio
@@ -11,7 +11,6 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from itertools import count, islice
 
 import structlog
@@ -34,7 +33,7 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 MAX_THREADS_PER_DELTA = 8
-MAX_GATED_BYTES = 256 << 20  # Of the payloads and codes that wait for their audit.
+MAX_RETAINED_BYTES = 256 << 20  # Of the payloads and codes that wait for their audit.
 MAX_ADOPTION_COUNT = 64  # From one queue that stands still.
 # Times the evaluations that a node runs at once. The checking regions would reach a delta of a shorter backlog before
 # the spare ones have recorded its verdict.
@@ -48,15 +47,6 @@ logger = structlog.get_logger()
 def _falsify_verdict(verdict: Verdict) -> Verdict:
     reason = Reason.RESIDUAL_LIMIT if verdict.refusal else Reason.AUDIT_FAILED
     return Verdict(Refusal(reason, f"the fault {InjectedFault.WRONG_VERDICTS} is injected"))
-
-
-@dataclass
-class _GatedDelta:
-    """What an evaluation has completed before the site's last answer."""
-
-    payload: Bytes | None = None
-    verdict: Verdict | None = None
-    cache: DecodingCache = field(default_factory=DecodingCache)
 
 
 class Evaluator:
@@ -88,8 +78,8 @@ class Evaluator:
         self._sequence = count()
         self._requested: set[str] = set()  # Evaluated here even if they are not in this node's share.
         self._claimed: set[str] = set()
-        self._gated: dict[str, _GatedDelta] = {}
-        self._ungated: dict[str, None] = {}  # Deltas that wait for room in ``_gated``, oldest first.
+        self._gate_verdicts: dict[str, Verdict] = {}
+        self._retained: dict[str, tuple[Bytes, DecodingCache]] = {}  # Gated payloads, up to ``MAX_RETAINED_BYTES``.
         self._failure_counts: Counter[str] = Counter()
         self._failures: dict[str, str] = {}  # The error type for each delta that has failed too often.
         self._needs_self_test = True
@@ -120,7 +110,7 @@ class Evaluator:
         if not self._cross_check.needs_evaluation(participant):
             return False
         if not slot.is_answered:
-            is_ungated = slot.is_pending and participant not in self._gated
+            is_ungated = slot.is_pending and participant not in self._gate_verdicts
             return self._cross_check.is_near_close and is_ungated and self._is_in_share(slot)
         return participant in self._requested or self._is_in_share(slot)
 
@@ -138,7 +128,8 @@ class Evaluator:
     def _observe_slot(self, slot: Slot) -> None:
         participant, is_requested = slot.participant, self._cross_check.was_requested(slot.participant)
         if slot.verdict is not None:
-            self._drop_gated_delta(participant)
+            self._gate_verdicts.pop(participant, None)
+            self._retained.pop(participant, None)
             if slot.node_index == self._peers.node_index:
                 start_task(self._release_blobs(slot))
         if is_requested or participant in self._table.unverified:
@@ -183,7 +174,7 @@ class Evaluator:
 
     def _adopt_stalled_slots(self) -> None:
         """While a queue stands still, one more node joins in each turn, so that no stuck node holds a delta."""
-        now, turn_s, node_index = time.monotonic(), self._cross_check.hedging_delay_s, self._peers.node_index
+        now, turn_s, node_index = time.monotonic(), self._cross_check.overdue_delay_s, self._peers.node_index
         for receiver, queue in self._table.queues.items():
             for participant, answered_at in islice(queue.items(), MAX_ADOPTION_COUNT):
                 turn = int((now - max(answered_at, self._table.advanced_at.get(receiver, -math.inf))) / turn_s)
@@ -264,48 +255,30 @@ class Evaluator:
         )
         return payload, answers
 
-    def _drop_gated_delta(self, participant: str) -> None:
-        if self._gated.pop(participant, None) is None:
-            return
-        while self._ungated:
-            del self._ungated[successor := next(iter(self._ungated))]
-            if not self._table.slots[successor].is_answered and self._is_needed(successor):
-                self._queue_slot(successor)
-                return
-
     async def _evaluate_gates(self, participant: str) -> None:
-        commitment = self._table.slots[participant].commitment.message
-        if (
-            len(self._gated) * (commitment.payload_size + self._accumulator.partial_sum.parameter_count)
-            >= MAX_GATED_BYTES
-        ):
-            self._ungated[participant] = None
-            return
-        gated = self._gated[participant] = _GatedDelta()
+        commitment, cache = self._table.slots[participant].commitment.message, DecodingCache()
         try:
-            gated.payload = await self._blobs.get(commitment.payload)
+            payload = await self._blobs.get(commitment.payload)
             async with self._threads:
-                if (
-                    (slot := self._table.slots[participant]).is_pending
-                    and not slot.is_answered
-                    and self._is_in_share(slot)
-                ):
-                    thread_count = self._choose_thread_count()
-                    gated.verdict = await self._accumulator.evaluate_gates(
-                        commitment, gated.payload, thread_count, gated.cache
+                if not self._table.slots[participant].is_answered and self._is_needed(participant):
+                    verdict = await self._accumulator.evaluate_gates(
+                        commitment, payload, self._choose_thread_count(), cache
                     )
+                    self._gate_verdicts[participant] = verdict
         except ChangedInputError:
             raise
         except Exception as error:  # The whole evaluation follows, and counts its own failures.
             logger.info("gates_postponed", participant=participant, error=repr(error))
-            self._drop_gated_delta(participant)
+            return
+        slot, size = self._table.slots[participant], len(payload) + self._accumulator.partial_sum.parameter_count
+        if slot.is_pending and (slot.is_answered or (len(self._retained) + 1) * size <= MAX_RETAINED_BYTES):
+            self._retained[participant] = payload, cache
 
     async def _evaluate_slot(self, participant: str) -> None:
-        started_at, gated = time.monotonic(), self._gated.get(participant) or _GatedDelta()
-        payload, answers = await self._read_blobs(self._table.slots[participant], gated.payload)
+        started_at, (payload, cache) = time.monotonic(), self._retained.pop(participant, (None, None))
+        payload, answers = await self._read_blobs(self._table.slots[participant], payload)
         read_s = time.monotonic() - started_at
         async with self._threads:
-            self._drop_gated_delta(participant)
             if self._cross_check.is_disputed(participant):  # On changed inputs, the repetition would differ again.
                 await asyncio.to_thread(self._accumulator.context.verify_verdict_inputs)
             if not self._is_needed(participant):
@@ -316,9 +289,9 @@ class Evaluator:
                 payload,
                 answers,
                 self._choose_thread_count(),
-                gated.verdict,
+                self._gate_verdicts.pop(participant, None),
                 is_summed=slot.is_pending and self._is_in_share(slot),
-                cache=gated.cache,
+                cache=cache,
             )
         self._submit_verdict(slot, verdict, read_s + time.monotonic() - started_at)
 

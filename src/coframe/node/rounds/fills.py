@@ -84,8 +84,9 @@ class FillSum:
                 terms = [term for term in terms if term.blob.kind is BlobKind.SUBMISSION]
                 # While the fills exceed their limit, each verdict changes every factor. So a term waits until the limit
                 # no longer scales it, and only the close corrects an added one.
-                added, is_final = {term.blob: term for term in self._fills.terms}, is_late() or not expected
-                settled = set(terms if is_final else self._list_terms(accepted, expected, node_indices, MAX_INTEGER))
+                added, settled = {term.blob: term for term in self._fills.terms}, set(terms)
+                if expected and not is_late() and any(term.blob not in added for term in terms):
+                    settled = set(self._list_terms(accepted, expected, node_indices, MAX_INTEGER))
                 terms = [added.get(term.blob, term) for term in terms if term.blob in added or term in settled]
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
