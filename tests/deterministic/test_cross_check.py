@@ -132,9 +132,12 @@ def test_lost_region_is_replaced_once_and_the_substitute_has_the_sum_before_the_
     ]
     assert selections[-1][0] == (2, 3, 4)
     assert selections[-1][1] < FAILOVER_S
-    assert (
-        get_time([event for event in trace if event.process == "node4/core"], "delta_restored") < started_s + FAILOVER_S
-    )
+    # A node that returns with the old selection can decide a later delta, which the substitute then adds too.
+    early_events = [event for event in trace if event.time_s < started_s + FAILOVER_S]
+    decided = [event for event in early_events if event.name == "slot_decided" and event.time_s <= started_s]
+    added = [event for event in early_events if (event.process, event.name) == ("node4/core", "delta_added")]
+    accepted_sites = {event.fields["site"] for event in decided if event.fields["verdict"] == "accepted"}
+    assert set() < accepted_sites <= {event.fields["site"] for event in added}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
