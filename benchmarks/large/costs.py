@@ -8,12 +8,16 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+import numpy as np
+
 from benchmarks.audit.inputs import get_start_weights
 from coframe.aggregation.assets import encode_assets
 from coframe.aggregation.config import get_probe_count
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.resources import count_available_cores
 from coframe.model.data import EpisodeSource
+from coframe.model.layout import get_parameter_count
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.federation import Federation, SiteResult
 from coframe.simulation.genesis import build_assets, create_open_config
@@ -31,7 +35,9 @@ def measure_cpu_ns(function: Callable[[], T]) -> tuple[T, int]:
 
 def measure_preset(preset: str, step_count: int) -> Iterator[dict[str, float]]:
     """Yield the site's figures, and then a node's for each repetition."""
-    model, weights = MODEL_PRESETS[preset], get_start_weights(preset)
+    model = MODEL_PRESETS[preset]
+    weights = np.frombuffer(allocate_buffer(4 * get_parameter_count(model)), np.int32)  # As a node holds its base.
+    weights[:] = get_start_weights(preset)
     validation = generate_mixed_episodes(stem := create_stem(model), range(2000, 2064), 16)
     assets_bytes = encode_assets(build_assets(model, stem, validation, weights, get_probe_count(model)))
     config = create_open_config(model, Recipe(step_count), assets_bytes)

@@ -42,6 +42,17 @@ def test_idle_memory_above_the_limit_is_freed_and_buffers_in_use_are_kept():
     assert kept == bytes([7]) * len(kept)
 
 
+def test_a_large_working_set_keeps_more_idle_memory_without_raising_its_peak():
+    pool = BufferPool(max_idle_bytes=MIB)
+    kept = fill_buffer(pool, 128 * MIB, 1)
+    fill_buffer(pool, 60 * MIB, 7)
+    assert np.frombuffer(pool.allocate_buffer(60 * MIB), np.uint8).min() == 7  # A freed page would read as zeros.
+    initial_rss_bytes = get_rss_bytes()
+    unfitting = fill_buffer(pool, 513 * MIB, 1)  # No arena has room for it.
+    assert get_rss_bytes() - initial_rss_bytes < len(unfitting) - 40 * MIB
+    del kept
+
+
 def test_any_view_keeps_its_buffer_from_reuse():
     pool = BufferPool()
     for create_view in (lambda data: data[5:9], memoryview.toreadonly, lambda data: np.frombuffer(data, "<i4")[3:]):

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import Literal, NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
@@ -51,6 +51,7 @@ from coframe.audit.scheme import AuditScheme
 from coframe.model.data import Episodes
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview
@@ -401,16 +402,20 @@ class RoundContext:
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the round's final update and result. This never writes to ``finished.weights``."""
         updates: list[Bytes] = []
-        weights = np.empty_like(finished.weights)  # All candidates share it. Its pages are untouched until then.
+
+        @cache
+        def allocate_weights() -> NDArray[np.int32]:
+            """All candidates share them. Most rounds have none."""
+            return np.frombuffer(allocate_buffer(finished.weights.nbytes), np.int32)
 
         def finish_update(halved: Bytes) -> FinishedRevision:
             updates.append(halved)
-            return self.validate_revision(self._apply_update(halved, weights), accepted)
+            return self.validate_revision(self._apply_update(halved, allocate_weights()), accepted)
 
         halve_update = self.rules.update_codec.halve_update
         update, finished = self._get_result_check().halve_harmful_update(update, finished, halve_update, finish_update)
-        if finished.weights is weights and update is not updates[-1]:
-            self._apply_update(update, weights)
+        if updates and finished.weights is allocate_weights() and update is not updates[-1]:
+            self._apply_update(update, finished.weights)
         return update, finished
 
     def review_shares(

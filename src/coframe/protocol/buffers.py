@@ -22,6 +22,8 @@ MIN_SIZE_STEP = 1 << 14
 MIN_ARENA_SIZE = 64 << 20
 MAX_ARENA_SIZE = 512 << 20  # Unless one buffer is larger.
 MAX_IDLE_BYTES = 416 << 20  # Four exact payloads of the full preset, and small buffers.
+# An evaluation of a large model needs more, so half of the bytes in use may stay idle too, while they raise no peak.
+_IDLE_DIVISOR = 2
 
 
 class _Arena:
@@ -87,7 +89,9 @@ class BufferPool:
         capacity = -(-size // size_step) * size_step
         with self._lock:
             self._merge_returned_ranges()
+            idle_bytes = self._count_idle_bytes()
             arena, offset = self._take_range(capacity)
+            self._free_idle_bytes(max(self._max_idle_bytes, idle_bytes - capacity))
         owner = _get_owner_type(capacity).from_buffer(arena.mapping, offset)
         weakref.finalize(owner, self._return_range, arena, offset, offset + capacity).atexit = False
         return memoryview(owner).cast("B")[:size]
@@ -112,7 +116,14 @@ class BufferPool:
         while self._returned_ranges:
             arena, start, end = self._returned_ranges.popleft()
             arena.return_range(start, end)
-        excess_bytes = sum(arena.idle_bytes for arena in self._arenas) - self._max_idle_bytes
+        used_bytes = sum(arena.used_bytes for arena in self._arenas)
+        self._free_idle_bytes(max(self._max_idle_bytes, used_bytes // _IDLE_DIVISOR))
+
+    def _count_idle_bytes(self) -> int:
+        return sum(arena.idle_bytes for arena in self._arenas)
+
+    def _free_idle_bytes(self, kept_bytes: int) -> None:
+        excess_bytes = self._count_idle_bytes() - kept_bytes
         for arena in reversed(self._arenas):
             if excess_bytes > 0:
                 excess_bytes -= arena.free_last_pages(excess_bytes)

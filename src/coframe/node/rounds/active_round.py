@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from weakref import WeakSet
 
 import structlog
 from aiohttp import web
@@ -98,6 +99,7 @@ class RoundFollower:
         self._changes = Notifier()
         self.checkers = CheckerSelection(runtime.keys, runtime.metadata, view, peers)
         self.active: ActiveRound | None = None
+        self.ended_contexts: WeakSet[RoundContext] = WeakSet()
 
     def _is_cross_checked(self) -> bool:
         return self.checkers.region_count > 1
@@ -152,6 +154,7 @@ class RoundFollower:
         finally:
             if self.active is not None:
                 self._spare_sum = self.active.accumulator.release_sum()
+                self.ended_contexts.add(self.active.accumulator.context)
             self.active = None
             self._changes.notify()
 

@@ -1,7 +1,6 @@
 """The one process of a node that runs the round controller, the evaluator threads and the partial sum."""
 
 import asyncio
-import gc
 import sys
 import time
 from functools import partial
@@ -11,8 +10,9 @@ from typing import Self
 from aiohttp import web
 from msgspec.structs import replace
 
+from coframe.concurrency.garbage import collect_until_freed
 from coframe.concurrency.tasks import Notifier, run_until_first
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.balancing import compute_excess_counts, select_balanced_nodes
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH
@@ -163,10 +163,7 @@ class CoreWorker:
         """
         while True:
             await self._wait_for_end_after(self._view.state.ended_round_number)
-            # First before the next round loads its weights, and then after a reduction that outlived the round.
-            for delay_s in (TICK_S / 2, FAILURE_TIMEOUT_S):
-                await asyncio.sleep(delay_s)
-                gc.collect()
+            await collect_until_freed(self._follower.ended_contexts)
 
     async def _wait_for_end_after(self, round_number: int) -> None:
         await self._view.changes.wait_until(lambda: self._view.state.ended_round_number > round_number)
