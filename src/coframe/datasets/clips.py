@@ -1,6 +1,7 @@
 """Clips: the units of random access. A clip holds all frames of up to 64 consecutive windows of one episode."""
 
 import math
+import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -25,6 +26,9 @@ WINDOWS_PER_CLIP = 64
 _MAX_CONSECUTIVE_FAILURES = 256  # Bounds the work when the whole volume is unavailable.
 
 _MAX_SKIP_FACTOR = 4
+# Threads are used after this many consecutive clips took that long. Faster ones hold the GIL, and took 2.7 times as
+# long on three threads.
+_MIN_SLOW_CLIP_COUNT, _MIN_PARALLEL_DURATION_S = 3, 0.02
 
 ClipKey = tuple[int, int]  # The episode's id, and the clip's first frame.
 
@@ -159,12 +163,13 @@ class ClipReader:
             with require_store():
                 return read(index)
 
-        remaining, failure_count = iter(indices), 0
+        remaining, failure_count, slow_count = iter(indices), 0, 0
         pending: deque[tuple[int, Future[_Result]]] = deque()
         executor = ThreadPoolExecutor(self._thread_count)
         try:
             while failure_count < _MAX_CONSECUTIVE_FAILURES:
-                new_indices = islice(remaining, 2 * self._thread_count - 1 - len(pending))
+                is_parallel, start_time = slow_count >= _MIN_SLOW_CLIP_COUNT, time.monotonic()
+                new_indices = islice(remaining, (2 * self._thread_count - 1 if is_parallel else 1) - len(pending))
                 pending.extend((index, executor.submit(read_from_store, index)) for index in new_indices)
                 if not pending:
                     return
@@ -179,6 +184,8 @@ class ClipReader:
                     self.failures[index] = str(error)
                     failure_count += 1
                     continue
+                if not is_parallel:
+                    slow_count = slow_count + 1 if time.monotonic() - start_time > _MIN_PARALLEL_DURATION_S else 0
                 failure_count = 0
                 self.failures.pop(index, None)
                 yield index, result

@@ -193,15 +193,20 @@ class SiteLogs:
             self.prepare_sample(stem, config)
 
     def _run_rescan(self, index: _Index, source: LogSource, rescan: _Rescan) -> None:
+        def wait_for_refill() -> None:
+            """A round may be waiting for it, and the listing would compete for the GIL."""
+            while source.is_loading and not rescan.gate.is_closed:
+                time.sleep(_STOP_POLL_INTERVAL_S)
+
         fingerprint = index.catalog.derive_fingerprint()
+        wait_for_refill()
         index.catalog.list_again()
         listing = index.logs.listing
         needs_batch = (
             listing.has_all_listed or not listing.is_listed or source.has_changed_episodes or source.refill_problem
         )
         if needs_batch or index.catalog.derive_fingerprint() != fingerprint:
-            while source.is_loading and not rescan.gate.is_closed:  # A round may be waiting for those cores.
-                time.sleep(_STOP_POLL_INTERVAL_S)
+            wait_for_refill()
             rescan.index = self._build_index(index.catalog)
             rescan.source = self._create_source(rescan.index, cast(Stem, self._stem))
             rescan.gate.wait_while_suspended()
