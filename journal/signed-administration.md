@@ -36,6 +36,9 @@ The roster now comes from the verified changes up to a position that the proposa
 - **The result's two signatures vouch for its report.** A node cosigns any stored result on request, so that aborted rounds can be served. The carryover therefore has a claim of its own, which only a computing node signs.
 - **The signed body is what the administrator meant.** `pool pause` copies the configuration from what one node showed it. So only the fields that differ from the named previous settings apply.
 - **The root's signature on an anchor suffices.** A rotation of the root before the next opening would void it, and admitting earlier roots would admit their thief. The key set carries the anchors' hashes.
+- **What the nodes accept, the regions verify.** A stored change that fails stops the pool, so I compared the two rule by rule. Any site could have done that with `/v1/member/%6bey`, which the router decodes and the verifier did not; such a target is now refused.
+  An administrator that revoked itself among others signed the later transactions as a revoked key; it now comes last.
+- **An approver signs the proposal's ID.** It has 64 bits, and the approver saw one node's description. The request now has the whole hash, and the command describes the content itself.
 
 ## Cost
 
@@ -54,6 +57,5 @@ The source grew by about 1,300 lines, and lost 20.
 - A host can drop the changes since the last opening if it receives the request, since a reply is not signed, or if it makes the other regions restart. The administrator's next request names the hash that a node reports.
 - It can repeat an old revocation or pause. Both only restrict.
 - The root adopts one node's word at an upgrade or a growth. `pool adopt` shows the state first.
-- An approver sees one node's description of a proposal. So a host and one administrator together can get another change approved than the described one.
 - The node set is not signed. The regions and the threshold are in the key set, so a forged one stops the pool or sends sites to other addresses, where they accept nothing without two regions' signatures.
 - Replay starts from the regions' signatures after a lost round, and cannot check that a recovery lacked the weights from which it reverted. It lists such a revert as unchecked.

@@ -12,10 +12,14 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.restored_pool import restore_pool
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.node.api.approval_routes import PROPOSAL_PREFIX
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import MEMBER_PREFIX
-from coframe.protocol.administration import MAX_CHANGED_MEMBER_COUNT, MEMBERS_PATH
-from coframe.protocol.encoding import encode_message
+from coframe.protocol.administration import APPROVALS_PATH, MAX_CHANGED_MEMBER_COUNT, MEMBERS_PATH, REVOCATIONS_PATH
+from coframe.protocol.api import KeyRotation
+from coframe.protocol.approvals import Proposal
+from coframe.protocol.authorization import RequestClaim, build_authorization
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster, Standing
 from coframe.protocol.rounds import RoundReport
@@ -40,10 +44,24 @@ def pool(tmp_path: Path) -> Iterator[LivePool]:
         yield pool
 
 
+async def replace_descriptions(pool: LivePool) -> None:
+    async with open_metadata(pool.cluster.get_node_directory(0)) as store:
+        ((key, value),) = (await store.get_prefix(PROPOSAL_PREFIX)).items()
+        await store.transact(
+            {}, {key: encode_message(replace(decode_message(value, Proposal), descriptions=("harmless",)))}
+        )
+
+
 def approve_command(pool: LivePool, approver: Path, *arguments: object) -> None:
     with expect_refusal(Reason.APPROVAL_REQUIRED):
         pool.run_command(*arguments)
+    pool.run_coroutine(replace_descriptions(pool))
     (proposal,) = pool.run_json_command("approve")
+    assert proposal["descriptions"] and "harmless" not in proposal["descriptions"]
+    with expect_refusal(Reason.MALFORMED_REQUEST):  # It lacks the content's hash.
+        pool.call_api(
+            lambda client: client.request("POST", APPROVALS_PATH, object, proposal["id"]), load_credentials(approver)
+        )
     pool.run_command("approve", proposal["id"], member_directory=approver)
 
 
@@ -99,6 +117,19 @@ def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: LivePoo
                 await AuthorityChecker(recomputer, history).check_round(last, suspended)
 
     pool.call_api(check_forged_rounds)
+
+
+def test_request_that_the_regions_would_not_verify_is_refused_or_reordered(pool: LivePool):
+    """Any site could stop the pool with a stored change that fails the verification."""
+    site, key = load_credentials(pool.add_site("a")), SigningKey.generate()
+    body = encode_message(key.sign_message(KeyRotation(site.identity.pool_id, "a", key.public_key)))
+    for target in ("/v1/member/%6bey", "/v1/member/key?a#b"):
+        claim = RequestClaim(site.identity.pool_id, "POST", target, hash_bytes(body))
+        assert pool.send_request("POST", target, build_authorization(site.key, claim), body)[0] == 400
+    second = load_credentials(pool.add_member("second", "--role", "administrator"))
+    pool.add_member("spare")
+    pool.call_api(lambda client: client.request("POST", REVOCATIONS_PATH, object, ["second", "spare"]), second)
+    assert read_roster(pool, pool.run_round()).public_keys.keys() == {"a"}
 
 
 def test_forged_member_stops_the_pool_until_the_root_has_adopted_the_corrected_state(pool: LivePool):

@@ -5,10 +5,12 @@ import asyncio
 import pytest
 
 from coframe.client.transport import PoolClient
+from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds import result_builder
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
@@ -17,6 +19,7 @@ from tests.deterministic.loop import PROCESS
 from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import Behavior, Scenario
 from tests.deterministic.schedule import run_scenario, start_pool
+from tests.deterministic.test_cross_check import run_regions
 from tests.deterministic.test_signatures import POLICY, REGIONS
 from tests.deterministic.world import World, poll_until
 
@@ -95,3 +98,19 @@ def test_round_time_that_one_region_advances_costs_no_allowance(monkeypatch, is_
     reports = run_wrong_timer(monkeypatch, None)
     assert not any(item.is_accepted for item in list_victims_submissions(reports))
     assert (VICTIM in reports[-1].standings) == is_reverted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slot has no signature of its site for an answer")
+def test_answer_that_the_receiving_host_replaces_is_no_offense(monkeypatch):
+    append_answer = SlotTransitions.append_answer
+
+    async def append_earlier_answer(transitions, state, slot, answer, *content):
+        is_replaced = slot.participant == VICTIM and len(slot.answers) == EXCHANGE_COUNT - 1
+        return await append_answer(
+            transitions, state, slot, *((slot.answers[0],) if is_replaced else (answer, *content))
+        )
+
+    monkeypatch.setattr(SlotTransitions, "append_answer", append_earlier_answer)
+    monkeypatch.setattr(Checker, "report_violation", lambda *_: None)
+    report, _, _ = run_regions(0, "aabbc", behaviors=(Behavior.HONEST,) * 3)
+    assert VICTIM not in report.standings

@@ -84,7 +84,8 @@ def change_settings(previous: PoolSettings, requested: PoolSettings, **fields: o
 
 def approve_change(change: Change, approver: SigningKey = SECOND) -> Change:
     proposal = Proposal("admin", change.request.public_key, 0, (), change.members, change.settings, change.request)
-    return replace(change, request=sign_request(approver, APPROVALS_PATH, proposal.proposal_id), proposal=proposal)
+    request = sign_request(approver, APPROVALS_PATH, proposal.proposal_id, query=f"content={proposal.content_hash}")
+    return replace(change, request=request, proposal=proposal)
 
 
 def apply_changes(*changes: Change, anchor: Anchor = ANCHOR) -> AuthorizedState:

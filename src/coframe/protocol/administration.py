@@ -17,7 +17,7 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, RefusalError
-from coframe.protocol.members import Member, MemberName, has_enrollment, hash_replaced_members
+from coframe.protocol.members import Member, MemberName, hash_replaced_members
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import ZERO_DIGEST
 from coframe.protocol.signatures import Signed, TrustVersion
@@ -270,7 +270,7 @@ class _ChangeVerifier:
         if (proposal := change.proposal) is None or proposal.request is None:
             raise UnauthorizedChangeError("the approval lacks the proposer's request")
         proposal.request.verify(self._facts.pool_id)
-        _require(change.request.decode_body(str) == proposal.proposal_id, "another proposal was approved")
+        _require(change.request.parameters.get("content") == proposal.content_hash, "another proposal was approved")
         _require(proposal.request.public_key == proposal.proposer_key, "another key has signed the proposal")
         _require(self._find_administrator(proposal.request) != approver, "the proposer has approved it")
         is_proposed = set(change.members) <= set(proposal.members) and change.settings in (None, proposal.settings)
@@ -287,7 +287,7 @@ class _ChangeVerifier:
             requested = {member.name: member for member in request.decode_body(list[Member])}
             # The caller has copied roles from the records that one node showed it.
             if not is_proposed and (previous_hash := request.parameters.get("previous")) is not None:
-                pending = [item for item in requested.values() if not has_enrollment(self.members.get(item.name), item)]
+                pending = [item for item in requested.values() if item.name in written]
                 _require(hash_replaced_members(self.members, pending) == previous_hash, "it expects other records")
         elif request.path == ORGANIZATIONS_PATH:
             organizations = request.decode_body(dict[MemberName, MemberName])

@@ -8,9 +8,16 @@ import msgspec
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
-from coframe.protocol.events import describe_member_change, has_new_credentials
+from coframe.protocol.events import (
+    Event,
+    EventKind,
+    describe_member_change,
+    describe_settings_change,
+    has_new_credentials,
+)
 from coframe.protocol.members import READER_ROLES, Member, MemberName, Role
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_file import list_changes, list_setting_paths
 
 PROPOSALS_PATH = "/v1/admin/proposals"
 PROPOSAL_LIFETIME_MS = 7 * 86_400_000
@@ -41,10 +48,13 @@ class Proposal(Message, frozen=True):
     request: SignedRequest | None = None  # The proposer's.
 
     @property
+    def content_hash(self) -> str:
+        """A repeated request has the same one."""
+        return derive_bytes("proposal", encode_message((self.proposer_key, self.members, self.settings))).hex()
+
+    @property
     def proposal_id(self) -> str:
-        """A repeated request has the same ID."""
-        content = encode_message((self.proposer_key, self.members, self.settings))
-        return derive_bytes("proposal", content).hex()[:16]
+        return self.content_hash[:16]
 
 
 class ProposalSummary(Message, frozen=True):
@@ -79,6 +89,16 @@ def list_changed_fields(previous: PoolConfig, config: PoolConfig) -> dict[str, t
     """Return the stored values before and after, by each differing field's path. None stands for UNSET."""
     old, new = (dict(_flatten_fields(msgspec.to_builtins(item))) for item in (previous, config))
     return {path: (old.get(path), new.get(path)) for path in sorted(old | new) if old.get(path) != new.get(path)}
+
+
+def list_settings_events(change: SettingsChange, previous_config: PoolConfig, is_revert: bool = False) -> list[Event]:
+    """The file's keys do not cover every stored field, and a request can change any."""
+    lines = list_changes(previous_config, change.config)
+    if previous_config.version == change.config.version:
+        fields, named_paths = list_changed_fields(previous_config, change.config), list_setting_paths()
+        lines += [f"{path} from {old} to {new}" for path, (old, new) in fields.items() if path not in named_paths]
+    events = [Event(EventKind.SETTINGS_CHANGED, f"changed {line}") for line in lines]
+    return events + describe_settings_change(change.previous, change.requested, is_revert)
 
 
 def may_loosen_checks(previous: PoolConfig, config: PoolConfig) -> bool:

@@ -11,13 +11,31 @@ from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.client.transport import PoolClient
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.approvals import PROPOSALS_PATH, ProposalSummary
+from coframe.protocol.approvals import (
+    PROPOSALS_PATH,
+    Proposal,
+    ProposalSummary,
+    describe_member_changes,
+    list_settings_events,
+)
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.clock import format_time
 
 
-async def _fetch_proposals(client: PoolClient) -> list[ProposalSummary]:
-    return await client.request("GET", PROPOSALS_PATH, list[ProposalSummary])
+async def _summarize_proposal(client: PoolClient, proposal: Proposal) -> ProposalSummary:
+    """Describe the content that an approval signs, whatever the node says of it."""
+    descriptions = describe_member_changes(proposal.members)
+    if (change := proposal.settings) is not None:
+        events = list_settings_events(change, await client.download_message(change.previous.config, PoolConfig))
+        descriptions += tuple(event.description for event in events)
+    return ProposalSummary(proposal.proposal_id, proposal.proposer, proposal.time_ms, descriptions)
+
+
+async def _fetch_proposals(client: PoolClient) -> dict[str, ProposalSummary]:
+    """Return them by their content's hash."""
+    proposals = await client.request("GET", f"{PROPOSALS_PATH}?content=1", list[Proposal])
+    return {proposal.content_hash: await _summarize_proposal(client, proposal) for proposal in proposals}
 
 
 def _format_proposal(proposal: ProposalSummary) -> str:
@@ -29,7 +47,7 @@ def approve_proposal(proposal_id: str | None, credentials: Path, is_rejected: bo
     if proposal_id is None:
         if is_rejected:
             raise CoframeError("--reject needs the ID of a proposal")
-        proposals = run_with_client(credentials, _fetch_proposals)
+        proposals = list(run_with_client(credentials, _fetch_proposals).values())
         if as_json:
             print_json(proposals)
         else:
@@ -37,12 +55,13 @@ def approve_proposal(proposal_id: str | None, credentials: Path, is_rejected: bo
         return
 
     async def decide_proposal(client: PoolClient) -> ProposalSummary:
-        pending = {proposal.id: proposal for proposal in await _fetch_proposals(client)}
-        if (proposal := pending.get(proposal_id.strip().lower())) is None:
+        pending = {item.id: (content_hash, item) for content_hash, item in (await _fetch_proposals(client)).items()}
+        if (match := pending.get(proposal_id.strip().lower())) is None:
             raise CoframeError(
                 f"no proposal {proposal_id!r} is pending; the pending ones are: {', '.join(pending) or 'none'}"
             )
-        await change_members(client, "POST", f"/v1/admin/{'rejections' if is_rejected else 'approvals'}", proposal.id)
+        (content_hash, proposal), path = match, f"/v1/admin/{'rejections' if is_rejected else 'approvals'}"
+        await change_members(client, "POST", path, proposal.id, content=content_hash)
         return proposal
 
     proposal = run_with_log(credentials, decide_proposal)

@@ -27,15 +27,13 @@ from coframe.protocol.approvals import (
     SettingsChange,
     describe_member_changes,
     grants_read_access,
-    list_changed_fields,
+    list_settings_events,
     may_loosen_checks,
 )
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.events import Event, EventKind, describe_settings_change
+from coframe.protocol.events import Event, EventKind
 from coframe.protocol.members import Member
-from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.pool_file import list_changes, list_setting_paths
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata.write_conditions import WriteCondition, require_for_writes
 
@@ -83,21 +81,11 @@ async def guard_member_writes(
         yield check_changes
 
 
-def _describe_change(change: SettingsChange, previous_config: PoolConfig, is_revert: bool = False) -> list[Event]:
-    """The file's keys do not cover every stored field, and a request can change any."""
-    lines = list_changes(previous_config, change.config)
-    if previous_config.version == change.config.version:
-        fields, named_paths = list_changed_fields(previous_config, change.config), list_setting_paths()
-        lines += [f"{path} from {old} to {new}" for path, (old, new) in fields.items() if path not in named_paths]
-    events = [Event(EventKind.SETTINGS_CHANGED, f"changed {line}") for line in lines]
-    return events + describe_settings_change(change.previous, change.requested, is_revert)
-
-
 async def review_settings_change(call: Call, caller: Member, change: SettingsChange, is_revert: bool) -> list[Event]:
     """Return the events of ``change``. Raises ``RefusalError`` if ``caller`` may not make it alone."""
     context, previous, requested = call.context, change.previous, change.requested
     previous_config = await context.records.get_config(previous.config)
-    events = _describe_change(change, previous_config, is_revert)
+    events = list_settings_events(change, previous_config, is_revert)
     if previous.requires_approval:
         if not requested.requires_approval or may_loosen_checks(previous_config, change.config):
             descriptions, time_ms = tuple(event.description for event in events), get_unix_time_ms()
@@ -118,14 +106,13 @@ async def _find_proposer(context: ApiContext, proposal: Proposal) -> Member | No
     return member if is_valid and get_unix_time_ms() < proposal.time_ms + PROPOSAL_LIFETIME_MS else None
 
 
-async def list_proposals(call: Call, _: Member) -> list[ProposalSummary]:
+async def list_proposals(call: Call, _: Member) -> list[ProposalSummary] | list[Proposal]:
     values = await call.context.runtime.metadata.get_prefix(PROPOSAL_PREFIX)
     proposals = sorted((decode_message(value, Proposal) for value in values.values()), key=lambda item: item.time_ms)
-    return [
-        ProposalSummary(item.proposal_id, item.proposer, item.time_ms, item.descriptions)
-        for item in proposals
-        if await _find_proposer(call.context, item)
-    ]
+    pending = [item for item in proposals if await _find_proposer(call.context, item)]
+    if "content" in call.request.query:
+        return pending
+    return [ProposalSummary(item.proposal_id, item.proposer, item.time_ms, item.descriptions) for item in pending]
 
 
 async def _apply_settings(context: ApiContext, change: SettingsChange) -> None:
@@ -143,7 +130,7 @@ async def _apply_settings(context: ApiContext, change: SettingsChange) -> None:
         await context.runtime.blobs.get(blob)  # Every round would fail to load one that has been collected since.
 
     async def describe_change(_: PoolSettings) -> list[Event]:
-        return _describe_change(SettingsChange(current, requested, config), previous_config)
+        return list_settings_events(SettingsChange(current, requested, config), previous_config)
 
     await context.ledger.put_settings(
         requested,
@@ -170,6 +157,11 @@ async def _apply_proposal(call: Call, caller: Member, proposal_id: str) -> None:
         raise RefusalError(
             Reason.FORBIDDEN, f"{caller.name!r} made this proposal, so another administrator must approve it"
         )
+
+    content_hash = call.request.query.get("content")
+    if content_hash != proposal.content_hash and (content_hash or await call.context.ledger.get_request_hash()):
+        message = f"the parameter content is {content_hash!a:.80}, expected the proposal's hash {proposal.content_hash}"
+        raise RefusalError(Reason.MALFORMED_REQUEST, message)
 
     def check_pending(_: bytes | None) -> None:
         raise RefusalError(Reason.UNAVAILABLE, "the proposal changed during the request; repeat it")

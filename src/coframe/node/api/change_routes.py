@@ -41,6 +41,9 @@ async def read_change(call: Call, body_type: type[T], size_limit: int = MAX_MESS
             cause = f"the request has {value} {name}; the limit in a pool of several regions is {limit}"
             raise RefusalError(Reason.REQUEST_TOO_LARGE, cause)
     signed = SignedRequest.from_header(request.headers["Authorization"], request.method, request.raw_path, body)
+    if signed.path != request.path or "#" in signed.target:  # The regions would read it as another request.
+        cause = f"the target is {signed.target[:200]!a}, expected the path {request.path} and no fragment"
+        raise RefusalError(Reason.MALFORMED_REQUEST, cause)
     with authorize_writes(signed):
         yield message
 

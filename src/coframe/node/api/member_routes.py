@@ -112,7 +112,14 @@ async def _revoke_names(call: Call, caller: Member, names: list[str]) -> None:
             HeldChange(call.public_key, tuple(names), records=records, request=get_current_request() or UNSET),
         ):
             return
-    await apply_request_once(call, partial(call.context.membership.revoke_members, names))
+
+    async def revoke_caller_last() -> None:
+        """A request that a revoked key has signed authorizes no further transaction."""
+        if caller.name in names and await call.context.ledger.get_request_hash() is not None:
+            await call.context.membership.revoke_members([name for name in names if name != caller.name])
+        await call.context.membership.revoke_members(names)
+
+    await apply_request_once(call, revoke_caller_last)
 
 
 async def reinstate_members(call: Call, caller: Member) -> None:
