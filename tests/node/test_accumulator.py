@@ -86,6 +86,25 @@ async def test_a_sum_that_a_thread_uses_is_not_released():
     await adjustment
 
 
+@pytest.mark.parametrize(("max_wait_s", "expected_count"), [(60, 1), (0, 0)])
+async def test_an_evaluation_waits_only_briefly_for_a_snapshot(monkeypatch, max_wait_s, expected_count):
+    monkeypatch.setattr("coframe.node.rounds.accumulator.MAX_PAUSE_WAIT_S", max_wait_s)
+    stages = Stages()
+    snapshot = asyncio.create_task(stages.accumulator.read_snapshot(lambda _: stages.add_delta(*[None] * 4, 0, 1)))
+    await asyncio.to_thread(stages.is_adding.wait, 60)
+
+    async def evaluate_gates():
+        await stages.accumulator.wait_for_additions()
+        await stages.accumulator.evaluate_gates(SHARE[0].commitment.message, PAYLOAD, 1)
+
+    evaluation = asyncio.create_task(evaluate_gates())
+    await asyncio.sleep(0)
+    stages.may_add.set()
+    assert (await snapshot)[1] == {}
+    await evaluation
+    assert stages.added_count == expected_count
+
+
 async def create_gated_stages():
     stages = Stages()
     stages.may_read.set()

@@ -6,6 +6,7 @@ So it may take a delta that has passed the gates while its site still answers th
 
 import asyncio
 import os
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
@@ -33,6 +34,7 @@ MAX_EVALUATION_BYTES, MAX_ADDITION_BYTES = 2 << 30, 640 << 20
 # Evaluations yield to uploads, with a quarter of their share of a busy core. With less, a preempted thread that holds
 # the GIL would stall the event loop for longer.
 EVALUATOR_NICENESS = 6
+MAX_PAUSE_WAIT_S = 0.25  # A snapshot of the sum takes one evaluation and one pass.
 
 Sign = Literal[1, -1]
 T = TypeVar("T")
@@ -105,7 +107,7 @@ class Accumulator:
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
         self._is_damaged = False  # The sum differs from ``_contributions``, and takes nothing until it is cleared.
         self._is_sealed = False
-        self._is_paused = False
+        self._paused_at: float | None = None
         self._is_released = False
 
     @property
@@ -175,8 +177,13 @@ class Accumulator:
         evaluate = partial(confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict, cache)
         return await self._run_evaluation(commitment, evaluate, partial_sum, confirmer)
 
+    async def wait_for_additions(self) -> None:
+        """Wait for the end of a short pause, since a later addition would fetch and decode the payload again."""
+        if self._paused_at is not None and (wait_s := self._paused_at + MAX_PAUSE_WAIT_S - time.monotonic()) > 0:
+            await self._changes.wait_until(lambda: self._paused_at is None, wait_s)
+
     def _get_sum_for(self, commitment: Commitment) -> PartialSum | None:
-        is_closed = self._is_sealed or self._is_paused or self._is_damaged
+        is_closed = self._is_sealed or self._paused_at is not None or self._is_damaged
         return None if is_closed or commitment.participant in self._contributions else self.partial_sum
 
     async def _run_evaluation(
@@ -250,15 +257,16 @@ class Accumulator:
 
     @asynccontextmanager
     async def _pause_additions(self) -> AsyncIterator[None]:
-        """No evaluation waits. One that starts meanwhile leaves its addition to a later ``adjust_sum``."""
-        self._is_paused = True
+        """An evaluation that starts meanwhile leaves its addition to a later ``adjust_sum``."""
+        self._paused_at = time.monotonic()
         try:
             await self._changes.wait_until(lambda: self.is_idle)
             if self._is_damaged:
                 raise UnavailableError("the partial sum is damaged, and has not been rebuilt")
             yield
         finally:
-            self._is_paused = False
+            self._paused_at = None
+            self._changes.notify()
 
     async def _import_sum(self, share: Sequence[Submission]) -> None:
         missing_sites = {submission.participant for submission in share} - self._contributions.keys()

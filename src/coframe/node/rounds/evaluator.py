@@ -260,6 +260,7 @@ class Evaluator:
         try:
             payload = await self._blobs.get(commitment.payload)
             async with self._threads:
+                await self._accumulator.wait_for_additions()
                 if not self._table.slots[participant].is_answered and self._is_needed(participant):
                     verdict = await self._accumulator.evaluate_gates(
                         commitment, payload, self._choose_thread_count(), cache
@@ -281,6 +282,8 @@ class Evaluator:
         async with self._threads:
             if self._cross_check.is_disputed(participant):  # On changed inputs, the repetition would differ again.
                 await asyncio.to_thread(self._accumulator.context.verify_verdict_inputs)
+            if participant not in self._gate_verdicts:
+                await self._accumulator.wait_for_additions()
             if not self._is_needed(participant):
                 return
             slot, started_at = self._table.slots[participant], time.monotonic()
