@@ -68,6 +68,21 @@ def test_standby_imports_the_sum_if_most_verdicts_arrive_just_before_the_loss():
     assert sum(counts) > len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
 
 
+def test_checksums_follow_the_last_deltas_of_a_round():
+    """The last answers take longer than a poll's interval, and fewer than ``MIN_NEW_DELTA_COUNT`` deltas are new."""
+    world = World(0, 3)
+
+    def slow_last_answers(event) -> None:
+        if event.name == "slot_saved" and next(counter) == len(BEHAVIORS):
+            world.answer_upload_s = 2.0
+
+    counter = count(1)
+    world.observers.append(slow_last_answers)
+    _, violation, added_count = run_takeover(world, "abc", len(BEHAVIORS), training_s=45.0)
+    assert violation is None
+    assert added_count <= 1
+
+
 def test_standby_reads_a_few_payloads_instead_of_their_larger_sum(monkeypatch):
     monkeypatch.setattr(sum_transfer, "MIN_IMPORTED_DELTA_COUNT", len(BEHAVIORS) + 1)
     world = World(0, 3)

@@ -190,7 +190,7 @@ class RoundFollower:
             evaluator.run(),
             active.cross_check.run(),
             keeper.run(),
-            active.sum_transfer.poll_checksums(),
+            active.sum_transfer.poll_checksums(lambda: active.cross_check.is_near_close),
             active.fills.add_expected_terms(
                 active.table,
                 is_near_deadline,

@@ -7,7 +7,7 @@ region's last checksum covers, and compares them. The result is wrong only if bo
 
 import asyncio
 import secrets
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from functools import partial
 from typing import NamedTuple
 
@@ -131,17 +131,20 @@ class SumTransfer:
 
         return await run_until_first(receive_export(), *map(self._peers.wait_for_loss, node_indices))
 
-    async def poll_checksums(self) -> None:
+    async def poll_checksums(self, is_near_close: Callable[[], bool]) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if self._is_standby():
-                regions = [item for item in self._checkers.regions.items() if self._is_outdated(item[0])]
+                # Near the close, each payload that a checksum lacks would delay the publication.
+                min_count = 1 if is_near_close() else MIN_NEW_DELTA_COUNT
+                regions = [item for item in self._checkers.regions.items() if self._is_outdated(item[0], min_count)]
                 await asyncio.gather(*(self._poll_region(*item) for item in regions))
 
-    def _is_outdated(self, region: str) -> bool:
+    def _is_outdated(self, region: str, min_new_count: int) -> bool:
         """A sum takes a delta long before its verdict, and in a burst most verdicts arrive together."""
         covered_count = len(self._checksums[region].deltas) if region in self._checksums else 0
-        return self._table.accepted_count + len(self._table.pending) >= covered_count + MIN_NEW_DELTA_COUNT
+        delta_count = self._table.accepted_count + len(self._table.pending)
+        return delta_count >= max(MIN_IMPORTED_DELTA_COUNT, covered_count + min_new_count)
 
     def _is_standby(self) -> bool:
         """Whether this node alone is the next region."""
