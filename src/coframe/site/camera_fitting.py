@@ -26,8 +26,8 @@ from coframe.site.camera_adapter import (
 )
 
 CLIP_WINDOW_COUNT = 2048  # Decoded for the fit, and as many for the selection.
-# A new adapter must multiply the ratio by less than this. On one episode, 0.78 occurred with the pool's own view.
-MAX_FIRST_RATIO_FACTOR, MAX_REFIT_RATIO_FACTOR = 0.7, 0.85
+# A new adapter must multiply the ratio by less than this. On two episodes, the pool's own view reached 0.82.
+MAX_FIRST_RATIO_FACTOR, MAX_REFIT_RATIO_FACTOR = 0.75, 0.85
 _FIT_TRANSITION_COUNT, _MIN_FIT_TRANSITION_COUNT, _SELECTION_TRANSITION_COUNT = 512, 128, 1024
 _FIT_BUDGET = 4 * 10**9  # Weights times transitions, for each of about 200 evaluations.
 _MAX_ITERATION_COUNT = 12
@@ -172,26 +172,31 @@ class CameraFitter:
     ) -> CameraAdapter | None:
         """Keep ``current``, which ``action_map`` belongs to, while it beats no adapter. A new one must beat both.
 
-        Without ``held_out``, a fit to the earlier half of ``training`` is judged on the later half.
+        Without ``held_out``, each half of ``training`` judges a fit to the other half.
         """
-        middle = len(training) // 2
-        fitted_clips, judged_clips = (training, held_out) if held_out else (training[:middle], training[middle:])
-        if not fitted_clips:
+        earlier, later = training[: len(training) // 2], training[len(training) // 2 :]
+        folds = [(training, held_out)] if held_out else [(earlier, later), (later, earlier)]
+        if not folds[0][0]:
             return current
-        sample = _Sample(self._assets, judged_clips, _SELECTION_TRANSITION_COUNT)
+        samples = [_Sample(self._assets, judged_clips, _SELECTION_TRANSITION_COUNT) for _, judged_clips in folds]
 
-        def measure_errors(adapter: CameraAdapter | None, rotation: ActionMap | None = None) -> list[float]:
-            self._on_step()
-            parameters = self._identity if adapter is None else np.array(adapter.parameters)
-            return [float(item @ item) for item in sample.compute_errors(self._network, parameters, rotation)]
+        def measure_errors(
+            adapters: Sequence[CameraAdapter | None], rotation: ActionMap | None = None
+        ) -> NDArray[np.floating]:
+            """Return the mean ratio and pixel error of one adapter for each fold."""
+            errors = []
+            for sample, adapter in zip(samples, adapters, strict=True):
+                self._on_step()
+                parameters = self._identity if adapter is None else np.array(adapter.parameters)
+                errors.append([item @ item for item in sample.compute_errors(self._network, parameters, rotation)])
+            return np.asarray(np.mean(errors, axis=0))
 
-        selected, errors = current, measure_errors(current, action_map)
-        if current is not None and (unadapted_errors := measure_errors(None))[0] <= errors[0]:
+        selected, errors = current, measure_errors([current] * len(folds), action_map)
+        if current is not None and (unadapted_errors := measure_errors([None] * len(folds)))[0] <= errors[0]:
             selected, errors = None, unadapted_errors
-        if (fitted := self.fit_adapter(fitted_clips)) is None:
-            return selected
+        fitted = [self.fit_adapter(fitted_clips) for fitted_clips, _ in folds]
         ratio, pixel_error = measure_errors(fitted)
         factor = MAX_FIRST_RATIO_FACTOR if selected is None else MAX_REFIT_RATIO_FACTOR
         if ratio >= min(1.0, factor * errors[0]) or pixel_error >= errors[1]:
             return selected
-        return fitted if held_out else self.fit_adapter(training) or fitted
+        return (fitted[0] if held_out else self.fit_adapter(training)) or selected
