@@ -5,7 +5,7 @@
 Each node kept the weights of every revision, and retention never deleted them. That is 7.9 GB a day for `full`, and 116 GB for `large`. The archive and each backup had them too.
 Yet a revision's weights are defined as its base's plus its update, which is about a fourteenth of their size, and which the nodes already kept for the sites.
 
-The write also sat on the path of each publication. It took 55 to 83 ms for `full` here, after 15 ms of hashing, and beside a validation of about 40 ms.
+The write also sat on the path of each publication. It took 55 to 83 ms for `full` here, after 15 ms of hashing.
 
 ## Options
 
@@ -53,3 +53,13 @@ Not writing them at all was the simplest design. But then the maintenance worker
 | In a backup, which is also what each further day adds | 802 | 1/10.5 |
 
 `model export` of revision 31, the longest chain, took 2.4 s, and that of the head 3.8 s: the load of the machine hides the rebuild. The gain in `publish_s` alone was not measured.
+
+| Command on `large`, 4 rounds of 2 sites | Wall s | Peak RSS, GB |
+|---|---|---|
+| `model export` of the head; of a rebuilt revision | 9.4; 13.5 | 6.1 |
+| `replay` of the live pool; of a bundle of 2 rounds | 47; 22 | 7.4; 7.3 |
+| `pool export`; `pool backup` | 13; 6.4 | 0.1 |
+| `pool restore` | 4.1 | 1.3 |
+
+A replay first took 3.0 to 4.4 GB in each of its worker processes. Above 256 MiB of weights it now evaluates two deltas at a time in threads, and caches only the round's own weights: 8.6 GB in all.
+Freeing the sum of the fills before the new weights are computed gave the figure above. A backup streams each blob to its file. A repair holds one blob; it was not run on `large`.

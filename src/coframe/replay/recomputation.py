@@ -219,8 +219,13 @@ class Recomputer:
         self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes] = ()
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the update blob and its result. The sums together must hold exactly the ``accepted`` deltas."""
-        context = computation.context
         update, checksum = await self.compute_update(computation, accepted, worker_sums)
+        return await self.finish_revision(computation.context, update, checksum, accepted)
+
+    async def finish_revision(
+        self, context: RoundContext, update: Bytes, checksum: int, accepted: Sequence[Submission]
+    ) -> tuple[Bytes, FinishedRevision]:
+        """Return the update after any halving, and its result."""
 
         def compute_revision() -> tuple[Bytes, FinishedRevision]:
             return context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)

@@ -109,8 +109,11 @@ async def _recompute_revision(
 ) -> int:
     """Return the number of the best revision after the round."""
     record, accepted = report.record, select_accepted(report.submissions)
-    computation = await recomputer.sum_fills(computation, report)
-    update, finished = await recomputer.combine_deltas(computation, accepted, worker_sums)
+    # The sum of the fills is freed before the new weights are allocated.
+    update, checksum = await recomputer.compute_update(
+        await recomputer.sum_fills(computation, report), accepted, worker_sums
+    )
+    update, finished = await recomputer.finish_revision(computation.context, update, checksum, accepted)
     _require_same_reason("the round", report.skip, finished.skip)
     require_equal("the round measurement", report.metrics, finished.metrics)
     if finished.skip is not None:
