@@ -24,12 +24,16 @@ ROLES = {
 }
 
 
+def get_role(process: psutil.Process) -> str | None:
+    words = {Path(word).name.rpartition(".")[2] for word in process.cmdline()[:6]}
+    return next((ROLES[word] for word in ROLES if word in words), None)
+
+
 def measure_cpu_times() -> Counter[str]:
     times_s: Counter[str] = Counter()
     for process in psutil.Process().children(recursive=True):
         with suppress(psutil.NoSuchProcess):
-            words = {Path(word).name.rpartition(".")[2] for word in process.cmdline()[:6]}
-            if role := next((ROLES[word] for word in ROLES if word in words), None):
+            if role := get_role(process):
                 times_s[role] += sum(process.cpu_times()[:2])
     return times_s
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from coframe.node.balancing import compute_excess_counts, select_balanced_nodes
+from coframe.node.balancing import compute_excess_counts, select_deficits, select_balanced_nodes
 from coframe.node.control import ControlClient
 from coframe.node.detection import detector
 from coframe.node.detection.heartbeats import Heartbeat
@@ -63,6 +63,11 @@ def test_sites_move_to_a_distant_region_only_for_a_far_shorter_queue(round_trip_
     rows = tuple(tuple(round_trip_ms * (first != second) for second in "aab") for first in "aab")
     view = HealthView(0, (NodeState.HEALTHY,) * 3, (*"aab",), rows)
     assert select_balanced_nodes(dict(enumerate(payload_counts)), view).keys() == expected
+
+
+def test_site_moves_only_to_a_node_with_a_much_shorter_queue():
+    excess_counts, payload_counts = {0: 30, 1: -10, 2: -20}, {0: 80, 1: 41, 2: 40}
+    assert select_deficits(excess_counts, payload_counts, 0, 4) == (0, 0, 20, 0)
 
 
 def test_payload_counts_add_up_over_the_workers_and_expire():

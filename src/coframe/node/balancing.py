@@ -11,6 +11,7 @@ from coframe.storage.blobs.placement import MIN_DISTANT_ROUND_TRIP_S, has_distan
 PRIOR_VERDICT_COUNT = 16  # Added to each node's verdicts, so that the first few say little about its speed.
 MIN_EXCESS_COUNT = 3
 MIN_EXCESS_FRACTION = 0.1
+MAX_TARGET_FRACTION = 0.5
 MAX_DISTANT_QUEUE_FRACTION = 0.25
 
 
@@ -43,3 +44,18 @@ def compute_excess_counts(payload_counts: Mapping[int, int], slots: Iterable[Slo
         is_tolerated = 0 <= backlog - share < MIN_EXCESS_COUNT + MIN_EXCESS_FRACTION * share
         excess_counts[node_index] = 0 if is_tolerated else math.trunc(backlog - share)
     return excess_counts
+
+
+def select_deficits(
+    excess_counts: Mapping[int, int], payload_counts: Mapping[int, int], source_index: int, node_count: int
+) -> tuple[int, ...]:
+    """Return for each node how many sites it can take from node ``source_index``.
+
+    A site gains nothing in another long queue, and can still move later. So a node takes none while it has more than
+    ``MAX_TARGET_FRACTION`` of the source's payloads. Otherwise the noise in the speeds moves sites back and forth.
+    """
+    max_count = MAX_TARGET_FRACTION * payload_counts[source_index]
+    return tuple(
+        max(0, -excess_counts.get(index, 0)) if payload_counts.get(index, 0) <= max_count else 0
+        for index in range(node_count)
+    )

@@ -63,6 +63,8 @@ ROUTES = [
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 # A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.
 ALARM_CHECK_TIMEOUT_S = 0.1
+# Of the event loop. Probes, peers and etcd would otherwise wait for a whole burst, and the node would count as slow.
+REQUESTS_PER_ITERATION = 2
 STATUS_CODES = {
     Reason.MALFORMED_REQUEST: 400,
     Reason.INVALID_SIGNATURE: 400,
@@ -113,11 +115,16 @@ async def translate_errors(
 
 
 def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes: Iterable[Route]) -> web.Application:
+    request_slots = asyncio.Semaphore(REQUESTS_PER_ITERATION)
+
     def verify_request(request: web.Request) -> Call:
         header, pool = request.headers.get("Authorization", ""), context.runtime.identity.pool_id
         return Call(context, request, *verify_authorization(header, pool, request.method, request.raw_path))
 
     async def handle_route(route: Route, request: web.Request) -> web.StreamResponse:
+        if route.method != "PUT":  # An upload waits for its permit instead.
+            await request_slots.acquire()
+            asyncio.get_running_loop().call_soon(request_slots.release)
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)

@@ -214,7 +214,7 @@ class CoreWorker:
         if active is not None and payload_counts.get(node_index):
             payload_counts = select_balanced_nodes(payload_counts, self.peers.get_health_view())
             excess_counts = compute_excess_counts(payload_counts, active.table.slots.values())
-            deficits = tuple(max(0, -excess_counts.get(index, 0)) for index in range(self._runtime.settings.node_count))
+            deficits = select_deficits(excess_counts, payload_counts, node_index, self._runtime.settings.node_count)
             if excess_counts[node_index] > 0 and any(deficits):
                 return replace(routing, excess_count=excess_counts[node_index], deficits=deficits)
         return routing
