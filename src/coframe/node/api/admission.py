@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from weakref import WeakSet
 
 import msgspec
@@ -29,7 +29,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Verdict
-from coframe.protocol.signatures import Signed
+from coframe.protocol.signatures import Signed, Signer
 from coframe.storage.blobs.ingest import SENDER_GRACE_S, BodyReader
 from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
@@ -126,6 +126,11 @@ async def _outlive_connection(
             task.cancel()
         await asyncio.wait([task])  # The request counts toward the site's limits until then.
         raise
+
+
+@lru_cache(maxsize=1024)  # Each reply of an audit repeats the receipt.
+def _sign_receipt(signer: Signer, receipt: Receipt) -> Signed[Receipt]:
+    return signer.sign_message(receipt)
 
 
 def _format_answer_upload_id(slot: Slot) -> str:
@@ -267,7 +272,7 @@ class Admission:
     ) -> SubmissionStatus:
         commitment_hash = hash_message(commitment)
         receipt = Receipt(commitment.round_number, commitment.participant, commitment_hash)
-        signed_receipt = self._runtime.keys.signer.sign_message(receipt)
+        signed_receipt = _sign_receipt(self._runtime.keys.signer, receipt)
         return SubmissionStatus(
             commitment_hash, commitment.payload_size, signed_receipt, challenge, verdict and verdict.without_sketch()
         )

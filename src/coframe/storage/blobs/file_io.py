@@ -8,7 +8,7 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
@@ -25,11 +25,18 @@ DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
 
+
+def _disable_wakeup_preemption() -> None:
+    """A thread that preempts the event loop when it wakes only waits for the GIL, at the cost of two switches."""
+    with suppress(AttributeError, OSError):  # The policy is specific to Linux.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
 # Separate pools, so that hashing and encoding never queue behind fsyncs.
-_DISK_THREADS = ThreadPoolExecutor(32, "blob-disk")
+_DISK_THREADS = ThreadPoolExecutor(32, "blob-disk", _disable_wakeup_preemption)
 # Bulk writes wait here and not in the device queue, where each fsync, etcd's included, would wait behind them.
-_BULK_WRITE_THREADS = ThreadPoolExecutor(2, "blob-write")
-_COMPUTE_THREADS = ThreadPoolExecutor(8, "blob-compute")
+_BULK_WRITE_THREADS = ThreadPoolExecutor(2, "blob-write", _disable_wakeup_preemption)
+_COMPUTE_THREADS = ThreadPoolExecutor(8, "blob-compute", _disable_wakeup_preemption)
 _OPERATION_IDS = count()
 _RUNNING_OPERATION_IDS: set[int] = set()
 
