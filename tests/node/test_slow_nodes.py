@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from coframe.node.balancing import compute_excess_counts, select_deficits, select_balanced_nodes
+from coframe.node.balancing import compute_excess_counts, select_balanced_nodes, select_deficits
 from coframe.node.control import ControlClient
 from coframe.node.detection import detector
 from coframe.node.detection.heartbeats import Heartbeat

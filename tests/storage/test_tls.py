@@ -161,6 +161,25 @@ def test_stalled_downloads_hold_little_memory_and_pause_their_writers(run_scenar
     run_scenario(scenario)
 
 
+def test_a_request_that_pauses_at_once_holds_only_a_small_first_read(run_scenario):
+    class WaitingRequest(Recorder):
+        def data_received(self, data):
+            super().data_received(data)
+            self.transport.pause_reading()
+
+    async def scenario(endpoints):
+        server, client = WaitingRequest(), Recorder(DATA)
+        async with endpoints.serve_protocol(lambda: server) as address:
+            await connect_protocol(client, *address, endpoints.client_context)
+            while not server.received:
+                await asyncio.sleep(0.01)
+            assert len(server.received) <= 64 << 10
+            client.transport.abort()
+            server.transport.abort()
+
+    run_scenario(scenario)
+
+
 def test_a_closed_connection_is_freed_without_the_collector(run_scenario):
     async def scenario(endpoints):
         server = Recorder(b"reply", closes=True)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from coframe.concurrency.garbage import collect_until_freed
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
-from coframe.node.balancing import compute_excess_counts, select_balanced_nodes
+from coframe.node.balancing import compute_excess_counts, select_balanced_nodes, select_deficits
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH
 from coframe.node.health.links import LINKS_PATH, probe_links
