@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import threading
 import time
@@ -18,7 +19,6 @@ from structlog.testing import capture_logs
 from coframe.datasets import (
     LogError,
     LogOptions,
-    LogSource,
     catalog,
     discovery,
     hdf5,
@@ -169,19 +169,25 @@ def test_episodes_that_release_0_3_held_out_stay_held_out_in_every_batch(tmp_pat
     assert 40 * FRAME_COUNT < len(training) <= 80 * FRAME_COUNT
 
 
-def test_episodes_in_another_unit_end_the_use_of_new_batches(tmp_path):
+def test_episodes_in_another_unit_end_the_use_of_new_batches_also_after_a_restart(tmp_path, monkeypatch):
+    def draw_directory(*arguments, **options):
+        drawn = draw_listing(*arguments[:3], **options)
+        name = "0" if options["finds_held_out"] else next(names)
+        recordings = [found for found in drawn.recordings if found.paths[0].name == name]
+        return replace(drawn, recordings=recordings, has_all_listed=False)
+
     two_arms.write_logs(tmp_path / "public", range(16))
     options = LogOptions(camera="top", frame_size=(4, 4), frame_stride=1)
     stem = read_public_data(open_logs(tmp_path / "public", options), CONFIG.model)[1]
-    for index in range(6):
-        two_arms.write_logs(tmp_path / f"logs/{index}", range(100 + 2 * index, 102 + 2 * index))
-    two_arms.write_logs(tmp_path / "degrees", range(200, 202), factor=180 / np.pi)
-    batches = iter([tmp_path / "degrees", tmp_path / "logs"])
-    first = open_logs(replace(open_logs(tmp_path / "logs/0", options).listing, has_all_listed=False), options)
-    with closing(LogSource(first, stem, index_batch=lambda: open_logs(next(batches), options))) as source:
-        for seed in (b"first", b"second"):  # After the mismatch, a batch that passes the checks is not trusted either.
+    for index, factor in enumerate([1, 180 / np.pi, 1]):
+        two_arms.write_logs(tmp_path / f"logs/{index}", range(100 + 2 * index, 102 + 2 * index), factor=factor)
+    lower_limits(monkeypatch)
+    monkeypatch.setattr(site_inputs, "draw_listing", draw_directory)
+    names = iter("122222")
+    for seed in (b"first start", b"restart"):
+        with open_source(tmp_path, stem, logs=options) as source:
             assert source.fill_cache(10**6, seed) == source.transition_count
-        assert "no further episodes are used" in source.refill_problem and "times the pool's" in source.refill_problem
+            assert re.match("no further episodes are used.*times the pool's", source.refill_problem, re.DOTALL)
 
 
 def test_named_episodes_are_in_the_evaluation_batch_and_never_trained_on(tmp_path, logs_directory, monkeypatch):

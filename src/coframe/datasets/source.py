@@ -66,11 +66,12 @@ class LogSource:
         split: HeldOutSplit | None = None,
         thread_count: int = 1,
         weights: SamplingWeights | None = None,
-        index_batch: Callable[[], Logs] | None = None,
+        index_batch: Callable[[bool], Logs] | None = None,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out.
 
         If `logs` is a sample, it has the episodes for evaluations, and each refill calls `index_batch` for another.
+        Its argument is whether this source has checked no such batch yet.
         """
         self._settings = BatchSettings(stem, feature_cache, split, weights or SamplingWeights(), thread_count)
         self.batch = EpisodeBatch(logs, self._settings, BatchScope.EVALUATION)
@@ -79,7 +80,7 @@ class LogSource:
         self._index_batch = None if logs.listing.is_complete else index_batch
         self._latest_batch = self.batch
         self.refill_problem: str | None = None  # Why no new transitions, or only those of `batch`, are loaded.
-        self._has_failed_batch = False
+        self._has_failed_batch, self._needs_first_batch = False, True
         self._held_out_sample: tuple[tuple[int, int, bytes], Episodes] | None = None
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
         self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
@@ -287,19 +288,23 @@ class LogSource:
 
     def _open_batch(self) -> EpisodeBatch | None:
         """Return None if the source has only its first batch. After a mismatch, no other is trusted."""
+        if self._index_batch is None:
+            return None
+        is_first = self._needs_first_batch
         try:
-            if self._index_batch is not None:
-                self._latest_batch = EpisodeBatch(self._index_batch(), self._settings, BatchScope.TRAINING)
-                return self._latest_batch
+            self._latest_batch = EpisodeBatch(self._index_batch(is_first), self._settings, BatchScope.TRAINING)
         except StoreUnavailableError:
             raise
         except MismatchError as error:
-            self._index_batch, self.refill_problem = None, f"no further episodes are used until a rescan: {error}"
-            _logger.warning("no further episodes are used until a rescan", cause=str(error))
+            self._index_batch, self.refill_problem = None, f"no further episodes are used: {error}"
+            _logger.warning("no further episodes are used", cause=str(error))
+            return None
         except LogError as error:
-            self._has_failed_batch = True
             _logger.warning("skipped a batch of episodes", cause=str(error))
-        return None
+            self._needs_first_batch, self._has_failed_batch = False, self._has_failed_batch or not is_first
+            return self._open_batch() if is_first else None
+        self._needs_first_batch = False
+        return self._latest_batch
 
     def _draw_clips(self, batch: EpisodeBatch | None, generator: np.random.Generator, on_frame: _Callback) -> _Clips:
         """Yield random clips of `batch`, and then of further batches while those have new ones."""

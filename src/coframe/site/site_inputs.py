@@ -9,9 +9,9 @@ import structlog
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.datasets import LogError, LogOptions, Logs, LogSource, MismatchError, open_logs
 from coframe.datasets.catalog import Catalog
-from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.disk_cache import DiskCache, derive_key
 from coframe.datasets.held_out import HeldOutSplit
-from coframe.datasets.listing import draw_listing
+from coframe.datasets.listing import Listing, draw_listing
 from coframe.datasets.naming import find_counterparts, format_names
 from coframe.datasets.reader import StoreUnavailableError
 from coframe.datasets.selection import InputSelection, recover_selection
@@ -45,6 +45,30 @@ def open_catalog(directory: Path, settings: SiteSettings, index_cache: DiskCache
     return Catalog(settings.sources, index_cache, LISTING_TIMEOUT_S)
 
 
+def _index_listing(listing: Listing, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache) -> Logs:
+    layout = manifest.layout
+    return open_logs(
+        listing,
+        settings.logs,
+        allow_any_camera=True,
+        index_cache=index_cache,
+        pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
+        selection=manifest.selection,
+    )
+
+
+def index_training_batch(
+    catalog: Catalog, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache, seed: bytes, is_first: bool
+) -> Logs:
+    """A source's first batch is the latest one of the previous source, so no restart or rescan forgets a mismatch."""
+    key, version = derive_key("latest batch", settings.sources), derive_key(settings.logs)
+    if is_first and (listing := index_cache.load_value(key, version)):
+        return _index_listing(listing, settings, manifest, index_cache)
+    logs = index_batch(catalog, settings, manifest, index_cache, seed)
+    index_cache.store_value(key, version, logs.listing)
+    return logs
+
+
 def index_batch(
     catalog: Catalog, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache, seed: bytes | None = None
 ) -> Logs:
@@ -53,21 +77,14 @@ def index_batch(
     Without ``seed`` it is the batch for evaluations, which depends only on the catalog, and so is cached. It grows
     until it is complete if the logs are too small for a hash to choose their held-out episodes.
     """
-    layout, options, scale = manifest.layout, settings.logs, 1.0
+    options, scale = settings.logs, 1.0
     generator = create_generator(seed or catalog.derive_fingerprint())
     while True:
         listing = draw_listing(
             catalog, options, generator, scale, weights=settings.sampling, cache=index_cache, finds_held_out=not seed
         )
         try:
-            logs = open_logs(
-                listing,
-                options,
-                allow_any_camera=True,
-                index_cache=index_cache,
-                pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
-                selection=manifest.selection,
-            )
+            logs = _index_listing(listing, settings, manifest, index_cache)
             frame_count = (logs.episodes.frame_counts / logs.episodes.probabilities).sum()
             if listing.has_all_listed or seed or frame_count >= MIN_SAMPLED_FRAME_COUNT:
                 return logs

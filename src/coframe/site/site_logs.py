@@ -46,6 +46,7 @@ from coframe.site.site_inputs import (
     create_index_cache,
     hash_match,
     index_batch,
+    index_training_batch,
     keep_action_positions,
     migrate_selection,
     open_catalog,
@@ -230,10 +231,12 @@ class SiteLogs:
             self._adopt_source(rescan.source, cast(Stem, self._stem))
 
     def _create_source(self, index: _Index, stem: Stem) -> LogSource:
-        def index_next_batch() -> Logs:
+        def index_next_batch(is_first: bool) -> Logs:
             """A format that the first batch lacks gets its action keys from the first that has it."""
             manifest = (self._index or index).manifest
-            logs = index_batch(index.catalog, settings, manifest, self._index_cache, secrets.token_bytes(32))
+            logs = index_training_batch(
+                index.catalog, settings, manifest, self._index_cache, secrets.token_bytes(32), is_first
+            )
             if (
                 self._is_daemon
                 and not logs.ambiguities
