@@ -93,7 +93,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         (directory := (arguments.directory or Path(name)).absolute()).mkdir(exist_ok=True)
         inputs = arguments.pool.absolute(), arguments.logs.absolute(), arguments.held_out
-        run_rounds(inputs, arguments.kill_delay_s, directory)
+        run_rounds(*inputs, arguments.kill_delay_s, directory)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.aggregation.validation import HeldOutRatios, measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import get_parameter_count
@@ -171,6 +171,15 @@ def test_a_model_beyond_the_budget_gets_the_predictions_of_a_narrow_genesis(publ
     )
     assert wide_ratios == narrow_ratios
     assert wide_ratios.one_step < 0.9
+
+
+def test_a_large_model_is_judged_by_the_gain_of_its_deltas_and_not_by_their_noisy_mean(public, monkeypatch):
+    monkeypatch.setattr(calibration, "_MAX_CONCURRENT_WEIGHT_COUNT", get_parameter_count(MODEL))
+    monkeypatch.setattr(genesis, "_MAX_PRETRAINING_STEPS", 100)
+    monkeypatch.setattr(calibration, "measure_held_out_ratios", lambda *_: HeldOutRatios(0.5, 0.5, 1.0))
+    create_pool_definition(MODEL, Recipe(100), POLICY, 1, public, thread_count=1)
+    with pytest.raises(CalibrationError, match="does not improve the model"):
+        create_pool_definition(MODEL, Recipe(100, step_size=1), POLICY, 1, public, thread_count=1)
 
 
 def test_a_large_model_is_calibrated_one_site_at_a_time_with_progress_for_each_step(public, monkeypatch):

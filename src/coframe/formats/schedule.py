@@ -66,7 +66,8 @@ def derive_round_policy(config: PoolConfig, site: SiteResources) -> RoundPolicy:
     """Return the format's default policy, with the challenge timeout and the publication that ``config`` needs."""
     policy, (_, audit) = get_round_format(config.version).default_round_policy, _estimate_stages(config, site)
     policy = replace(policy, challenge_timeout_ms=max(policy.challenge_timeout_ms, audit.safe_ms))
-    return fit_round_policy(replace(config, rounds=policy))
+    policy = fit_round_policy(replace(config, rounds=policy))
+    return replace(policy, deadline_ms=policy.deadline_ms // 1000 * 1000)
 
 
 def check_schedule(config: PoolConfig, site: SiteResources) -> None:

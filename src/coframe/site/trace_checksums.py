@@ -6,8 +6,9 @@ An answer from a damaged trace would fail the audit, as a forgery does, and an u
 import errno
 import os
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import combinations
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +18,7 @@ import structlog
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from coframe.aggregation.threads import map_in_threads
 from coframe.protocol.encoding import Count, Digest, Message, hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
@@ -102,6 +104,12 @@ def _is_intact(directory: Path, segment: _Segment, thread_count: int) -> bool:
         return False
 
 
+def _list_damaged_segments(directory: Path, segments: Sequence[_Segment], thread_count: int) -> list[_Segment]:
+    """Reading is as slow as hashing, so each thread takes a whole segment."""
+    results = map_in_threads(partial(_is_intact, directory, thread_count=1), segments, thread_count)
+    return [segment for segment, is_intact in zip(segments, results, strict=True) if not is_intact]
+
+
 def _remove_foreign_errors(directory: Path, damaged: _Segment, content: NDArray[np.uint8], thread_count: int) -> bool:
     """Remove the errors of other segments from ``content``, the XOR of those and the parity. Return False on failure.
 
@@ -150,11 +158,9 @@ def restore_trace(directory: Path, thread_count: int, is_needed: Callable[[str],
     Raises ``IntegrityError`` with the path of any other needed file that remains damaged.
     """
     segments, has_step_records = _load_segments(directory), True
-    for segment in segments:
+    for segment in _list_damaged_segments(directory, [item for item in segments if is_needed(item.name)], thread_count):
         is_step_record = segment.name in STEP_RECORD_FILE_NAMES
-        if not is_needed(segment.name) or (is_step_record and not has_step_records):
-            continue
-        if _is_intact(directory, segment, thread_count) or _restore_segment(directory, segment, segments, thread_count):
+        if (is_step_record and not has_step_records) or _restore_segment(directory, segment, segments, thread_count):
             continue
         if not is_step_record:
             raise IntegrityError(
@@ -182,8 +188,8 @@ def read_file_versions(directory: Path, is_needed: Callable[[str], bool]) -> dic
 
 def find_changed_file(directory: Path, thread_count: int, versions: dict[str, FileVersion]) -> Path | None:
     """Return a file of ``versions`` that is damaged, or was written since: a write can have been undone."""
-    for segment in _load_segments(directory):
-        if segment.name in versions and not _is_intact(directory, segment, thread_count):
-            return directory / segment.name
+    segments = [segment for segment in _load_segments(directory) if segment.name in versions]
+    if damaged := _list_damaged_segments(directory, segments, thread_count):
+        return directory / damaged[0].name
     current_versions = read_file_versions(directory, versions.__contains__)
     return next((directory / name for name in versions if current_versions.get(name) != versions[name]), None)
