@@ -11,7 +11,7 @@ from coframe.protocol.members import MemberName
 ERROR_REPORT_PATH = "/v1/error-report"
 ERROR_REPORTS_PATH = "/v1/status/error-reports"
 MAX_SCORE_COUNT = 8
-MAX_REPORT_SIZE = 2048
+MAX_REPORT_SIZE = 3072
 
 Ratio = Annotated[int, Meta(ge=0, le=1000 * Q16_ONE)]  # Q16: the error over that of predicting no change.
 
