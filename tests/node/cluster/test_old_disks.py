@@ -134,18 +134,24 @@ async def test_a_removal_of_nodes_outlives_a_rollback(pool_path):
 
     async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
-        await pool.run_round(1)
+        await open_next_round(pool, 1)  # It stays open, so the removal restarts no worker.
+        await pool.wait_for_finality()
         snapshot_path = await take_snapshot(pool, cluster)
+        await cluster.wait_until_ready()
         await asyncio.to_thread(invoke_command, "pool", "remove-node", pool_path)
         await pool.wait_for_finality()
         await pool.sites["a"].witness.synchronize_log()
         await roll_back_nodes(pool, cluster, snapshot_path)
         cluster.start()
-        pool.connect_witnesses("a")
+        await cluster.wait_until_ready()
+        await pool.wait_for_recovery("a")
+        with pytest.raises(CoframeError, match="waits for 1 more"):  # The nodes do not know of the removal yet.
+            await run_command(pool_path, "reconcile", "--wait-s", 0)
+        assert await list_certified_nodes() == [True]
+        await recover_pool(pool, "a")
         await run_command(pool_path, "reconcile")
         assert len((await fetch_node_status(pool.administrator)).node_set.target) == 1
         assert await list_certified_nodes() == [True]
-        assert (await pool.run_round(2))[0].revision == 2
 
 
 async def test_a_receipt_that_a_snapshot_lacks_is_honored(pool_path):
