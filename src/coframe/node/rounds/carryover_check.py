@@ -43,16 +43,23 @@ def _has_inputs_of_record(report: RoundReport, state: RoundState) -> bool:
 
 
 async def check_carryover(
-    runtime: NodeRuntime, records: Records, state: RoundState, anchor: Anchor, stored_claim: bytes | None
+    runtime: NodeRuntime,
+    records: Records,
+    state: RoundState,
+    anchor: Anchor,
+    stored_claim: bytes | None,
+    is_record_endorsed: bool,
 ) -> None:
-    """Raises ``UnauthorizedChangeError``. The head and the record of ``state`` are verified elsewhere."""
+    """Raises ``UnauthorizedChangeError``. The head of ``state`` is verified elsewhere."""
     claim, report = _select_claim(runtime.keys.trust_root, anchor, stored_claim), await records.get_latest_report(state)
     if state.ended_round_number != state.round_number or claim.round_number < state.head.round_number:
         raise UnauthorizedChangeError(f"no two regions have signed the end of round {state.head.round_number}")
     if report is None or state.result is None or state.result.report == claim.report:
         return
-    actual = RoundCarryover.from_report(report).build_claim(None)
-    if not (has_best := actual.best_revision == claim.best_revision):
+    actual, record = RoundCarryover.from_report(report).build_claim(None), state.record
+    # The regions may have opened the round with a best revision that an earlier recovery chose.
+    signed_best = record.get_best_after_skip() if record and is_record_endorsed else claim.best_revision
+    if not (has_best := actual.best_revision in (claim.best_revision, signed_best)):
         try:
             await runtime.blobs.get((await records.get_revision(state, claim.best_revision)).weights)
             # A recovery that could not reach the weights has chosen a later revision.

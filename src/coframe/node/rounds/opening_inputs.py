@@ -100,7 +100,9 @@ class InputReader:
             raise UnauthorizedChangeError(f"the pool has no anchor of round {state.round_number}")
         is_adopted = await self._check_anchor(state, anchor)
         self._check_seen_changes(seen_changes, anchor, changes)
-        await check_carryover(self._runtime, self._records, state, anchor, stored.get(CARRYOVER_CLAIM_KEY))
+        await check_carryover(
+            self._runtime, self._records, state, anchor, stored.get(CARRYOVER_CLAIM_KEY), not is_adopted
+        )
         proof = build_proof(anchor, members, changes)
         if position is not None:
             if any(change.is_administrative for key, change in changes.items() if key > position):
