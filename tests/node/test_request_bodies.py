@@ -100,6 +100,26 @@ def test_large_body_arrives_whole_and_keeps_the_connection(run_scenario, first_s
     run_scenario(send_in_two_parts)
 
 
+def test_reader_with_a_small_buffer_holds_little_of_a_tls_body(run_scenario, monkeypatch):
+    read_into, pending_sizes = RequestBody.read_into, []
+
+    async def read_small_part(body, buffer, timeout_s):
+        byte_count = await read_into(body, buffer[:40_000], timeout_s)
+        if body._transport.get_extra_info("ssl_object"):
+            pending_sizes.append(len(body._pending))
+        return byte_count
+
+    async def send_body(server):
+        server.send_head("Content-Length: 2000000")
+        server.writer.write(DATA[:2_000_000])
+        assert await server.read_reply() == (200, False)
+        assert server.received == DATA[:2_000_000]
+
+    monkeypatch.setattr(RequestBody, "read_into", read_small_part)
+    run_scenario(send_body)
+    assert max(pending_sizes, default=0) <= 40_000
+
+
 def test_small_and_chunked_bodies_keep_the_connection(run_scenario):
     async def send_both(server):
         server.send_head("Content-Length: 3000000")

@@ -65,7 +65,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._error: Exception | None = None
         self._unread = _NO_BYTES  # Ciphertext.
         self._min_receive_size = RECEIVE_SIZE if isinstance(protocol, asyncio.BufferedProtocol) else FIRST_RECEIVE_SIZE
-        self._receive_size = self._min_receive_size
+        self._receive_size, self._max_receive_size = self._min_receive_size, RECEIVE_SIZE
         self._unsent: deque[memoryview] = deque()  # Plaintext.
         self._is_established = self._is_closing = self._has_sent_close = self._has_received_close = False
         self._is_reading_paused = self._is_writing_paused = self._is_socket_full = False
@@ -96,7 +96,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         if nbytes == self._receive_size:
-            self._receive_size = min(2 * nbytes, RECEIVE_SIZE)
+            self._receive_size = min(2 * nbytes, self._max_receive_size)
         if self._has_sent_close:  # The peer has replied to close_notify, or ignores it.
             self._tcp.close()
         elif not self._is_closing:
@@ -146,6 +146,11 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         if self._is_reading_paused:
             self._is_reading_paused = False
             self._loop.call_soon(self._resume_input)
+
+    def limit_receive_size(self, size: int) -> None:
+        """The protocol takes about ``size`` bytes at a time, and would hold the rest of a larger read."""
+        self._max_receive_size = min(max(size, ENCRYPTED_RECORD_SIZE), RECEIVE_SIZE)
+        self._receive_size = min(self._receive_size, self._max_receive_size)
 
     def get_write_buffer_size(self) -> int:
         return sum(map(len, self._unsent)) + self._tcp.get_write_buffer_size()

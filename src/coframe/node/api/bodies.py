@@ -8,11 +8,13 @@ from contextlib import suppress
 from aiohttp import web
 
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.tls import TlsTransport
 
 BODY_IDLE_TIMEOUT_S = 30.0
 # aiohttp discards its buffer at a disconnect. With this limit it stops reading the socket while it has unread bytes, so
 # it sees the disconnect only after the handler has taken them.
 READ_BUFFER_SIZE = 1
+READ_AHEAD_COUNT = 2  # The chunks that a request can hold: one here, and one in aiohttp.
 _NO_BYTES = memoryview(b"")
 
 
@@ -27,12 +29,14 @@ class RequestBody:
         self.is_disconnected = False  # Once it is set, only the bytes that have already arrived are read.
         self.wait_s = 0.0  # Spent in reads that have ended.
         self.idle_s = 0.0  # Spent in reads since the last byte.
-        self._content = request.content
+        self._content, self._transport = request.content, request.transport
         self._pending = _NO_BYTES  # Received, but not yet read.
 
     async def read_into(self, buffer: memoryview, timeout_s: float) -> int:
         """A ``BodyReader``."""
         started_at, byte_count = time.monotonic(), 0
+        if isinstance(self._transport, TlsTransport):
+            self._transport.limit_receive_size(len(buffer) // READ_AHEAD_COUNT)
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while byte_count < len(buffer) and (self._pending or await self._receive_chunk()):
