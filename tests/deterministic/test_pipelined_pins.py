@@ -35,15 +35,15 @@ def test_second_commitment_of_a_site_is_refused_as_a_conflict(monkeypatch):
 
 def test_copy_of_a_commitment_with_another_key_starts_no_pin(monkeypatch):
     """Its slot would differ from the stored one, and the site would get ``late``. The roster fixes the key."""
-    start_pin, reasons = SlotTransitions.start_pin, []
+    defer_pin, reasons = SlotTransitions.defer_pin, []
 
     async def start_copy_first(transitions: SlotTransitions, signed):
         with pytest.raises(RefusalError) as error:
-            await start_pin(transitions, get_key("rotated").sign_message(signed.message))
+            await defer_pin(transitions, get_key("rotated").sign_message(signed.message))
         reasons.append(error.value.reason)
-        return await start_pin(transitions, signed)
+        return await defer_pin(transitions, signed)
 
-    monkeypatch.setattr(SlotTransitions, "start_pin", start_copy_first)
+    monkeypatch.setattr(SlotTransitions, "defer_pin", start_copy_first)
     scenario = Scenario("", 3, 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 2, ())
     report, _, violation = run_round(World(0, node_count=3), scenario, ROUND_TIMEOUT_S)
     assert violation is None and [item.is_accepted for item in report.submissions] == [True, True]

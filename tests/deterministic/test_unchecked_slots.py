@@ -48,6 +48,7 @@ def test_verdict_in_a_slot_that_is_not_saved_is_not_combined(monkeypatch):
     async def accept_first_payload(transitions, state, slot, progress):
         if not forged_sites:
             forged_sites.append(slot.participant)
+            await transitions.pin_commitment(slot.commitment)  # The pin may have been deferred.
             checksum = int(decode_delta(pools[0].disks.contents[slot.commitment.message.payload]).sum())
             verdict = Verdict(None, Measurements(0, 0, 0, 0, weight=1, checksum=checksum))
             assert await Ledger(SimulatedMetadataStore(pools[0].etcd, 0)).swap_slot(
