@@ -18,6 +18,7 @@ from typing import Any, NoReturn
 
 import structlog
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, PROBE_REQUEST, fetch_revision, get_read_timeout_s
@@ -67,11 +68,10 @@ class Scrubber:
         await run_until_first(self._wait_for_damage(), self._repeat_revision_checks(), self._repeat_passes())
 
     async def trust_current_members(self) -> None:
-        while not self._trusted_ids:
-            try:
-                self._trusted_ids = {member.member_id for member in await list_members(self._gateway)}
-            except UnavailableError:
-                await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+        if not self._trusted_ids:
+            policy = RetryPolicy(IDLE_POLL_INTERVAL_S)
+            members = await retry_operation(lambda: list_members(self._gateway), policy, UnavailableError)
+            self._trusted_ids = {member.member_id for member in members}
 
     def _raise_damage(self, cause: str) -> NoReturn:
         with suppress(OSError):  # A failing disk must not keep the member running.

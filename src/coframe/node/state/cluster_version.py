@@ -7,7 +7,9 @@ or field only once ``fetch_cluster_version`` has reached the version that introd
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.protocol.errors import CoframeError, RefusalError, UnavailableError
 from coframe.protocol.releases import RELEASE
@@ -36,10 +38,9 @@ async def fetch_cluster_version(metadata: MetadataStore, supported_version: int 
 
 async def wait_for_cluster_version(metadata: MetadataStore) -> int:
     """As ``fetch_cluster_version``, but waits for a metadata quorum."""
-    while True:
-        with suppress(UnavailableError):
-            return await fetch_cluster_version(metadata)
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+    return await retry_operation(
+        partial(fetch_cluster_version, metadata), RetryPolicy(HEARTBEAT_INTERVAL_S), UnavailableError
+    )
 
 
 async def advance_cluster_version(

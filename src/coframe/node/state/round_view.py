@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.ticks import get_tick_delay
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
@@ -39,11 +40,7 @@ class RoundView:
     @classmethod
     async def load(cls, ledger: Ledger) -> "RoundView":
         """Wait until the metadata store answers and holds the pool's first records."""
-        while True:
-            try:
-                return cls(ledger, await ledger.get_state())
-            except UnavailableError:
-                await asyncio.sleep(RETRY_DELAY_S)
+        return cls(ledger, await retry_operation(ledger.get_state, RetryPolicy(RETRY_DELAY_S), UnavailableError))
 
     @property
     def round_age_s(self) -> float:
