@@ -30,5 +30,5 @@ current workloads.
 | Blobs | [The data path](data-path.md), [the upload scheduler](upload-scheduler.md), [its order under saturation](ingest.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md), [one view of the peers' health](peer-health.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [what a delta costs it](metadata-cost.md), [restoring a backup](restore.md), [changing the node count](node-changes.md), [its votes and their exhaustive search](membership-search.md), [operators' mistakes](operator-mistakes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [deterministic simulation](deterministic-simulation.md), [losing three of seven nodes](node-loss.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
-| Speed | [Whole rounds](round-benchmarks.md), [the compact delta](compact-delta.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md), [a node's memory](node-memory.md) |
+| Speed | [Whole rounds](round-benchmarks.md), [the compact delta](compact-delta.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md), [a node's memory](node-memory.md), [the API workers and etcd](api-worker-cost.md) |
 | Administration | [Ranking the causes of a regression](explain.md), [the dashboard](dashboard.md), [command times](command-times.md) and [their table for 0.1.0](command-times-0.1.0.md) |

@@ -43,3 +43,41 @@ A trace of the allocations at 80 found 90 MB of buffers, with each kind at or be
 | Chunks that peers send | 21 | The peers' permits |
 
 So the growth is the approach to those budgets, and we changed nothing. That RSS levels off above 80 is an inference, and was not measured. Beyond 768 streams a worker, each takes at least one segment of 32 KiB.
+
+That conclusion was wrong: 200 slow uploads took 263 MB. There were four causes.
+
+| Cause | Change |
+|---|---|
+| A stream took an equal share of the buffer budget at its start, so the shares added up like the harmonic series. | The budget is enforced, and is 16 MiB. |
+| Buffers below 256 kB came from the C heap, whose peak added to the arena's. | The arena serves 64 kB and more. |
+| A request held up to two reads of 256 kB, and a consumed one through an empty slice. | The first read is 32 kB, and later ones are at most half of the next segment. |
+| A slow upload of several stripes passed its permit on while three of them were in flight. | Each such stripe has its own permit. |
+
+Peak RSS of an API worker in MB, one run each. The changes were not measured apart, and the rows of three nodes lack the limit of half a segment.
+
+| Slow uploads on the worker | Before | After |
+|---|---|---|
+| 10 and 80 of 7.7 MB, three nodes | 164, 231 | 171, 207 |
+| 200 of 4.5 MB, three nodes; afterwards 243, since the sites divided unevenly | 263 | 263 |
+| 6 and 23 of 82 MB, one node | 146, 234 | 138, 164 |
+| 40 and 320 of 3 MB, one node | | 151, 215 |
+
+The buffers no longer grow: in the last row the arena had 42 and 46 MB. **Each open upload still costs about 0.2 MB,** for its TLS state, its chunks and its tasks. Only a limit on their number would end that,
+and it would make slow sites wait for each other.
+
+## Admitting requests, and moving fewer sites
+
+`benchmarks/rounds/saturated_nodes.py` runs three nodes on one core. With 200 sites, 4.5% of the requests failed, for two reasons.
+
+1. A worker handled a whole burst of commitments in one iteration of its event loop, so its peers found it slow, and its sites left. Now it starts two requests in each iteration, apart from uploads, which have permits.
+2. Equal nodes sent sites back and forth, since their speeds were estimated from few verdicts. Now a site moves only to a node with at most half as many payloads. It loses nothing by moving later.
+
+| Version | Sites | Failed or abandoned | Of which moves | Deltas a second |
+|---|---|---|---|---|
+| Release 0.4.0 | 240 | 11.3% | 2.4% | 2.90 |
+| Before | 200 | 4.5% | 1.7% | 3.99 |
+| The first change | 120, 200, 300 | 0.1%, 6.1%, 3.4% | 0.1%, 2.2%, 2.9% | 2.93, 2.41, 2.56 |
+| Both | 240, 240, 60 | 0.9%, 0.0%, 4.0% | 0.9%, 0.0%, 0.9% | 2.92, 2.89, 2.27 |
+
+Only release 0.4.0 and the run with 0.0% ran at the same time. The machine's other load changed the CPU time of a delta between 240 and 410 ms, so the rates compare badly, and the first change's own gain is not shown.
+The abandoned requests of the run with 60 sites were long polls. In the runs whose logs we read, those followed a vote that one node was slow.

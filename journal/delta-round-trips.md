@@ -57,3 +57,26 @@ The files and fsyncs of a delta are as before. A node that has a shard now reads
 
 - We dropped the comparison after the local read as redundant. But etcd compares the value with its checksum, so a value equal to the prefix matched. A contract test showed it.
 - The first pipelined pin marked the site as pinned at its start, so the retry after a failed write was refused as late. Its unit test showed it.
+
+## Ten necessary round trips
+
+Two of the designs above were then built, for distant regions only.
+
+- **One transaction pins and saves a prompt payload.** A pipelined commitment is kept in the API worker. It is written by itself only after 1 s without the whole payload, or after a failure, since another node needs the slot to resume.
+- **The two small answers are in the slot's transaction,** under a key of their own that no one watches or compares. Their blobs replicate meanwhile. The last answer, a timeout and an abort first store any blob that may be missing.
+  Inside the slot, they would have been logged twice more in comparisons, in base64, and sent to every core worker.
+
+`benchmarks/workloads/regions/round-trips.toml`, rounds 2 to 5 of one run, for two sites on followers. The earlier column is by reading, except its total.
+
+| Step | Before | Necessary | Measured |
+|---|---|---|---|
+| Commitment and payload | 4 | 3 | 3.2 to 3.5, once 4.0 |
+| First answer | 3 | 2 | 2.1 to 2.2 |
+| Second answer | 3 | 2 | 2.3 to 2.5 |
+| Third answer | 3 | 3 | 3.7 to 3.8 |
+| Total | 14.7 measured | 10 | **11.5 to 11.7**, once 12.3 |
+
+So the measured figure misses the goal of 10. We did not divide the excess between CPU time and the congestion window of the third answer's 1.5 MB. The first round takes 21, on new connections.
+In this run the third region held etcd's leader, so both checking nodes were followers. A leader in a checking region would save its sites four round trips.
+
+An abort on disks that refuse even an answer's 21 kB can leave a listed answer without a blob, because it must end the round.
