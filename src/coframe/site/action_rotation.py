@@ -42,14 +42,16 @@ def map_transitions(transitions: Transitions, action_map: ActionMap | None) -> T
     return replace(transitions, actions=map_action_features(transitions.actions, action_map))
 
 
-def measure_one_step_ratio(model: ModelConfig, weights: Int32Array, examples: Episodes | Transitions) -> float:
+def measure_one_step_ratio(
+    model: ModelConfig, weights: Int32Array, examples: Episodes | Transitions, thread_count: int = 1
+) -> float:
     """Return the 1-step ratio on transitions, or on a fixed sample of episodes. It runs no rollout."""
     if isinstance(examples, Episodes):
         sample = draw_validation_sample(examples, b"site selection", RATIO_SAMPLE_COUNT, 1)
     else:
         no_actions = examples.actions[None][:0]
         sample = ValidationSample(examples.current, examples.next, examples.next[:1], examples.actions, no_actions)
-    return measure_weights(model, sample, weights).ratios.one_step / Q16_ONE
+    return measure_weights(model, sample, weights, thread_count=thread_count).ratios.one_step / Q16_ONE
 
 
 def fit_action_map(
@@ -58,6 +60,7 @@ def fit_action_map(
     weights: Int32Array,
     transitions: Transitions,
     on_step: Callable[[], None] = lambda: None,
+    thread_count: int = 1,
 ) -> ActionMap:
     """Solve Procrustes between the logged actions and the actions that explain the observed changes to the model.
 
@@ -67,7 +70,7 @@ def fit_action_map(
     basis = (scales[:, None] * axes)[scales > _MIN_SINGULAR_VALUE_SHARE * scales[0]]  # [axis, action feature]
     rows = slice(FIT_TRANSITION_COUNT)
     coordinates = transitions.actions[rows] @ np.linalg.pinv(basis)
-    with borrow_network(model) as network:
+    with borrow_network(model, thread_count) as network:
         network.load(weights)
         latents = network.encode(transitions.current[rows])
 
@@ -75,7 +78,9 @@ def fit_action_map(
             return (network.decode(values) if model.has_decoder else values).astype(np.float32)
 
         def predict_features(action: NDArray[np.float64]) -> NDArray[np.float32]:
+            network.unload()  # `on_step` may wait for a whole training run, which needs the memory.
             on_step()
+            network.load(weights)
             features = np.rint(action).clip(-STEM_LIMIT, STEM_LIMIT).astype(np.int16)
             return decode_latents(network.predict(latents, np.tile(features, (len(latents), 1))))
 
@@ -93,14 +98,19 @@ def fit_action_map(
 
 
 def select_action_map(
-    model: ModelConfig, weights: Int32Array, held_out: Episodes, current: ActionMap | None, fitted: ActionMap | None
+    model: ModelConfig,
+    weights: Int32Array,
+    held_out: Episodes,
+    current: ActionMap | None,
+    fitted: ActionMap | None,
+    thread_count: int = 1,
 ) -> ActionMap | None:
     """Keep ``current`` while it beats no map. ``fitted`` must beat both by a margin, and predicting no change."""
     if current is None and fitted is None:
         return None
 
     def measure_map(action_map: ActionMap | None) -> float:
-        return measure_one_step_ratio(model, weights, map_episodes(held_out, action_map))
+        return measure_one_step_ratio(model, weights, map_episodes(held_out, action_map), thread_count)
 
     selected, ratio = None, measure_map(None)
     if current is not None and (current_ratio := measure_map(current)) < ratio:

@@ -120,6 +120,10 @@ class SiteModel:
     on_step: Callable[[], None] = lambda: None
     camera: CameraAdapter | None = None  # That of the stem of ``source``.
 
+    @property
+    def thread_count(self) -> int:
+        return self.settings.select_thread_count(len(self.weights))
+
     @cached_property
     def held_out(self) -> Episodes:
         """Raises ``LogError`` if the site has too few episodes to hold some out."""
@@ -151,7 +155,7 @@ class SiteModel:
         if self._can_rotate() and _load_rotation(self.directory, self.settings, self.assets.stem, self.camera) is None:
             centering = self._load_centering()
             own_ratio, public_ratio = (
-                measure_one_step_ratio(self.config.model, self.weights, episodes)
+                measure_one_step_ratio(self.config.model, self.weights, episodes, self.thread_count)
                 for episodes in (centering.transform_episodes(self.held_out), self.assets.validation)
             )
             if own_ratio > public_ratio + MIN_RATIO_GAIN:
@@ -200,12 +204,12 @@ class SiteModel:
     def measure_held_out_ratio(self) -> float:
         """Return the 1-step ratio of what the site would export."""
         held_out = self.load_transform().transform_episodes(self.held_out)
-        return measure_one_step_ratio(self.config.model, self.weights, held_out)
+        return measure_one_step_ratio(self.config.model, self.weights, held_out, self.thread_count)
 
     def compute_score(self) -> HeldOutScore:
         def measure_ratios(episodes: Episodes) -> list[int]:
             self.on_step()
-            ratios = measure_held_out_ratios(self.config.model, self.weights, episodes)
+            ratios = measure_held_out_ratios(self.config.model, self.weights, episodes, thread_count=self.thread_count)
             return [round(Q16_ONE * ratio) for ratio in (ratios.one_step, ratios.five_step)]
 
         transform, rotated = self.load_transform(), None
@@ -215,7 +219,7 @@ class SiteModel:
             rotated = measure_ratios(transform.transform_episodes(self.held_out))[0]
         transitions = centering.transform_transitions(self._sample_training(RATIO_SAMPLE_COUNT))
         training, public = (
-            round(Q16_ONE * measure_one_step_ratio(self.config.model, self.weights, examples))
+            round(Q16_ONE * measure_one_step_ratio(self.config.model, self.weights, examples, self.thread_count))
             for examples in (transitions, self.assets.validation)
         )
         return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
@@ -246,7 +250,7 @@ class SiteModel:
             held_out,
             self.source.held_out_episode_count,
             self.assets.validation,
-            self.settings.select_thread_count(len(self.weights)),
+            self.thread_count,
             self.on_step,
         )
         tuned_ratio = measure_held_out_ratios(model, weights, held_out).one_step
@@ -317,10 +321,10 @@ class SiteModel:
         model, fitted = self.config.model, None
         if training is not None:
             training = centering.transform_transitions(training)
-            fitted = fit_action_map(model, self.assets.stem, self.weights, training, self.on_step)
+            fitted = fit_action_map(model, self.assets.stem, self.weights, training, self.on_step, self.thread_count)
         self.on_step()
         held_out = centering.transform_episodes(self.held_out)
-        return select_action_map(model, self.weights, held_out, self.load_action_map(), fitted)
+        return select_action_map(model, self.weights, held_out, self.load_action_map(), fitted, self.thread_count)
 
     def _save_rotation(self, action_map: ActionMap | None, fitted_revision: int) -> None:
         rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))
