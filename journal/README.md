@@ -20,6 +20,7 @@ current workloads.
 | Format version 5 | [The outer rate](outer-rate.md), [stale episodes](stale-episodes.md), [the reputation](reputation.md), [steady shares](steady-shares.md), [the leak that they leave](steady-shares-recovery.md), [centering](centering.md), [methods adapted to it](centering-recovery.md), [verifiable challenges](verifiable-challenges.md), [wide models and harm](audit-width-and-harm.md) |
 | Structure | [One live format](one-live-format.md), [record files](record-files.md), [retries and maintenance](retries-and-maintenance-plan.md), [the tests that changed](changed-tests-0.5.0.md), [the figures of 0.3.0](figures-0.3.0.md) |
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
+| Large models | [The preset, its genesis and its calibration](large-preset.md), [its memory, time and audit](large-budgets.md) |
 | Model | [Integer kernels](model-kernels.md), [growing a model](model-growth.md), [exports for robots and DINOv2](robot-exports.md), [the latent's width](latent-width.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md), [frame recovery](frame-recovery.md) |
 | Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [a pretrained encoder](pretrained-encoder.md) |
 | Learning | [Alignment](alignment.md), [naming the sites where the model fails](site-error-reports.md), [adapting it there](site-adaptation.md), [a camera adapter](camera-adapter.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md), [evaluation and publication](evaluation-pipeline.md), [the frame prior](frame-prior.md), [stalled pools](stalled-pools.md), [small pools and recipe changes](small-pools.md), [the gates of version 2](gates-version-2.md) and [of version 3](gates-version-3.md), [two reviews of them](gate-review.md), [the spectral filter](spectral-filter.md), [its penalties](coalition-penalties.md), [momentum, fewer bytes and the gates' cost](update-and-momentum.md), [the rounding step of large pools](upload-rounding.md) |

@@ -1,0 +1,90 @@
+# The memory, the time and the audit of the preset `large`
+
+Figures are from 6 cores of a shared AMD EPYC with AVX-512, and from one run unless a range is given. A copy of the weights is 1.2 GB.
+
+## A site
+
+| Problem | Change |
+|---|---|
+| One thread by default, which needs 700 s of a deadline of 780 | A thread for each 34 million weights |
+| The trace would take 7.7 GB of memory wherever that is available | Training and the trace together get at most 7 GB, so `large` answers from the disk |
+| Mapped pages of the trace count as resident | The tensors are mapped again after each GiB, and the leaves are read |
+
+`benchmarks/large/killed_site.py`, with 500 steps and the default schedule: the delta was saved after 145 and 159 s in two runs. The site was killed 10 s later, answered 29 and 28 s after its restart, and was accepted.
+It peaked at 5.5 and 5.9 GB, and its files took 6.9 GB of the default 10. The caches get no space, because they leave twice a round's reserved size.
+
+**One round was not enough of a test.** In a second, the site fitted its action map before it trained, on one thread: the delta took 480 s. A paused scoring job held a copy of the weights and a packed network, for a peak of 8.08 GB.
+The fit and the scores now use the site's threads, and the fit drops its network before it pauses.
+
+Of the answers' 28 s, 15 train the unstored layers again, 3 unpack the tensors, 4 replay the strips and 2 hash the files. Hashing the segments in parallel gained about 1 s.
+
+## The schedule
+
+`formats/schedule.py` takes a core to train 250 million weights times steps in a second, and to answer for 1,000 million. We measured 216 and 1,550, with the start of the process and the checks of the files.
+A schedule is refused only if the stated site cannot keep it at those rates. A default or a suggestion allows four times the computation. `large` then gets a challenge timeout of 80 s, or 140 s for sites at 3 Mbit/s.
+
+The default site has 100 Mbit/s, and not the slowest link of the target. At 3 Mbit/s, `pool init` would refuse short rounds of `full` on a local network, which work.
+
+`pool init` had scaled the audit's counts for 500 steps whatever the recipe, and so refused its own defaults for a wide model with 4 steps. It now uses the requested steps.
+
+## The audit
+
+Refusals of 300, with 12 steps (`python -m benchmarks.large.detection`). A predictor decides each audit, and the real verifier repeats one refusal and one pass.
+
+| False | `full` | `large`, 505 cells divided by size | **`large`, at least 97 in each large layer** |
+|---|---|---|---|
+| 64 units of the predictor | 123 | 144 | 146 |
+| 64 units of the encoder | 129 | 218 | 227 |
+| 0.5% of all weights | 206 | 284 | 280 |
+| 1% of a predictor layer | 179 | 186 | 182 |
+| 1% of an encoder layer | 191 | **45** | 192 |
+
+We first raised only the total, which left the encoder's square layer 16 cells. `min_cells_per_layer` would have disclosed six times as many gradients of the first layer, and exceeded a site's limit. Hence the new count.
+A fixed *number* of false weights in a predictor layer is still found less often, because that layer is six times as large.
+
+## The cost for each weight
+
+`python -m benchmarks.large.costs`, alternating the presets three times. Bytes and the site's time are for 500 steps.
+
+| For each weight | `full` | `large` |
+|---|---|---|
+| Site: train, commit and answer, µs | 3.07 | 2.20 |
+| Payload and answers, bits | 2.44 + 1.02 | 2.40 + 0.29 |
+| Node: audit, gate and add, ns, at first | 2.9 to 3.7 | 3.4 to 4.8 |
+| The same with kept buffers (8 steps) | 2.4 to 4.3 | 1.9 to 2.2 |
+| Publication, ns (500 steps; 8 steps) | 13.7 to 15.1; 11.7 to 13.6 | 13.4 to 14.1; 12.2 to 14.3 |
+| Update, bits (500 steps; 8 steps) | 2.13; 1.80 | 2.18; 1.59 |
+
+The kernel's zeroing of fresh pages was 30% of an evaluation: the buffer pool kept 416 MB, and one evaluation uses 900. The pool now keeps up to half of the bytes in use, and gives them back before it touches new pages.
+
+## A node
+
+`benchmarks/workloads/regions/large.toml`: 12 sites with 8 steps, and 3 nodes in 3 regions, all on the same 6 cores. So few steps do not improve this genesis, and every round tried two halvings.
+
+| Round | `overhead_s` | `publish_s` | `round_s` | Largest node, GB |
+|---|---|---|---|---|
+| Healthy, three rounds of two runs | 15.7 to 15.9 | 6.0 to 8.7 | 25.4 to 27.1 | 7.7 |
+| Region a killed at half of the upload | 14.8 | 9.8 | 30.8 | 8.0 |
+
+These runs precede the kept buffers and the collections below, and were not repeated. A node's figure is the sum of its processes' resident sets. All deltas were accepted, and no node logged a lagging peer.
+In one run, sites were told for a few seconds to avoid two nodes; we did not find the cause. Without its halvings, a publication took 2.6 s: 0.6 to encode, 0.3 to apply, and 1.6 to validate.
+
+**The base of an ended round stayed in memory**, on 2 of 6 nodes and rounds. We first suspected fragmentation, and `small` did not show it. A dump of the buffers found it unreachable but uncollected:
+its last user had ended after the second of the two collections that follow a round. They now continue until the round's context is gone.
+A halving needs a fifth copy of the weights, so the node first drops the fills.
+
+The sites of a machine share one file for each revision, which saves each 2.4 GB.
+
+## 400 sites, extrapolated
+
+This is calculated from the figures above and the target's links, and was not run.
+
+| After the close | s |
+|---|---|
+| The answers for a delta that was saved at the deadline | 27 |
+| Their 11 MB, at 50 and at 3 Mbit/s | 2 to 29 |
+| Its evaluation, and the publication | 4 |
+| An update of 82 MB at 19 Mbit/s, the downlink of the 95th percentile. Five nodes need 21 s for all sites, and three 35. | 34 |
+| `overhead_s` | 67 to 94 |
+
+Without such a late site it is about 38 s. A lone node that takes over all 400 evaluations needs 35 s on 8 cores, beside the audits. So the sites' answers and downlinks bound the overhead, and the nodes do not.
