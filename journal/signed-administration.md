@@ -38,6 +38,7 @@ The roster now comes from the verified changes up to a position that the proposa
 - **The root's signature on an anchor suffices.** A rotation of the root before the next opening would void it, and admitting earlier roots would admit their thief. The key set carries the anchors' hashes.
 - **What the nodes accept, the regions verify.** A stored change that fails stops the pool, so I compared the two rule by rule. Any site could have done that with `/v1/member/%6bey`, which the router decodes and the verifier did not; such a target is now refused.
   An administrator that revoked itself among others signed the later transactions as a revoked key; it now comes last.
+- **Lost weights stay lost.** The recovery search found two rollbacks in a row, after which a best revision's weights were readable again, so the earlier choice looked forged. The best revision of a signed record now counts too.
 - **An approver signs the proposal's ID.** It has 64 bits, and the approver saw one node's description. The request now has the whole hash, and the command describes the content itself.
 
 ## Cost

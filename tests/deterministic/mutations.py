@@ -44,16 +44,16 @@ class Mutation(NamedTuple):
 SINGLE_OBSERVER = Edit(TimeoutRecorder, "record_timeouts", {"region_threshold > 1": "region_threshold < 0"})
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 7_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 11_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
         "partial sum",
-        5_000_000_117,
+        6_000_000_117,
         [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})],
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        37_000_000_076,
+        92_000_000_076,
         [
             SINGLE_OBSERVER,
             Edit(
@@ -76,12 +76,12 @@ REVERTED_FIXES = {
     ),
     "silent_api_worker": Mutation(
         "honest penalty",
-        22_000_001_921,
+        23_000_001_921,
         [SINGLE_OBSERVER, Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
         "honest penalty",
-        37_000_000_576,
+        41_000_000_576,
         [
             SINGLE_OBSERVER,
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
@@ -102,13 +102,13 @@ REVERTED_FIXES = {
 }
 PLANTED_DEFECTS = {
     "save_after_close": Mutation(
-        "promise 1", 2_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
+        "promise 1", 6_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
     ),
     "revision_on_one_node": Mutation(
         "promise 1", 1_000_000_012, [Edit(ResultDirector, "_is_complete", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 11_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
+        "promise 2", 38_000_000_035, [Edit(Ledger, "end_round", {"in expected.items()}": "in ()}"})]
     ),
     "incomplete_header": Mutation(
         "promise 3",

@@ -72,12 +72,12 @@ class Script(RecoverySchedule):
         """No entry follows the last revision, so no site's log says that it is final."""
         await self.publish_revisions()
         snapshot, last_round = take_snapshot(self._pool), self._checker.round_state.round_number + 2
-        await self._start_command(partial(self._set_last_round, last_round=last_round))
+        client = create_client(self._pool, "admin")  # A command first follows the log, which may take several rounds.
+        await self._reader.start_task(self._set_last_round(client, last_round))
         await self.wait_until(lambda: all(site.accepted_round_number == last_round for site in self._sites))
         self.restart_nodes(DiskLoss.RESTORE, snapshot)
         await self.wait_until(lambda: self._checker.state.is_serving)
         assert self._checker.state.pending is not None
-        client = create_client(self._pool, "admin")
         status = await self._reader.start_task(fetch_recovery_status(client))
         assert status.state == "awaiting_acknowledgments"
         assert len(await self._reader.start_task(client.list_revisions())) == last_round + 1
