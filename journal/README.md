@@ -22,7 +22,7 @@ current workloads.
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
 | Large models | [The preset, its genesis and its calibration](large-preset.md), [its memory, time and audit](large-budgets.md) |
 | Model | [Integer kernels](model-kernels.md), [growing a model](model-growth.md), [exports for robots and DINOv2](robot-exports.md), [the latent's width](latent-width.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md), [frame recovery](frame-recovery.md) |
-| Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [a pretrained encoder](pretrained-encoder.md) |
+| Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md), [lost video messages](lost-video-messages.md), [held-out episodes](held-out-episodes.md), [caches](log-caches.md), [lazy indexing](lazy-indexing.md), [object stores](object-stores.md), [a pretrained encoder](pretrained-encoder.md) |
 | Learning | [Alignment](alignment.md), [naming the sites where the model fails](site-error-reports.md), [adapting it there](site-adaptation.md), [a camera adapter](camera-adapter.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md), [evaluation and publication](evaluation-pipeline.md), [the frame prior](frame-prior.md), [stalled pools](stalled-pools.md), [small pools and recipe changes](small-pools.md), [the gates of version 2](gates-version-2.md) and [of version 3](gates-version-3.md), [two reviews of them](gate-review.md), [the spectral filter](spectral-filter.md), [its penalties](coalition-penalties.md), [momentum, fewer bytes and the gates' cost](update-and-momentum.md), [the rounding step of large pools](upload-rounding.md) |
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md), [shares](audit-shares.md), [refusal bounds](audit-bounds.md), [the trace](audit-trace.md), [version 3's bytes and speed](audit-version-3.md), [the verifier in C](audit-verifier.md), [the trace in memory](audit-memory.md), [the fixed cost of the answers](audit-answers.md), [forgers that influence the draws](audit-influence.md), [the warm-up](audit-warmup.md), [a review of version 3](audit-review.md), [every forgery's refusal rate](audit-detection.md), [wide models and the forgeries' harm](audit-width-and-harm.md) |
 | Rounds | [The round protocol](round-protocol.md), [the close in two regions](two-region-publication.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [the default quorum](default-quorum.md), [report proofs](report-proofs.md) |

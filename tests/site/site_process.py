@@ -19,7 +19,7 @@ def run_site(directory: Path, fatal_fsync_index: int | None) -> None:
         fsync(descriptor)
 
     os.fsync = count_fsync
-    run_agent(directory, data=None, round_count=None, as_json=False)
+    run_agent(directory, data=(), round_count=None, metrics_address=None, as_json=False)
 
 
 def start_site(directory: Path, fatal_fsync_index: int | None = None) -> BaseProcess:
