@@ -67,3 +67,8 @@ A site that polls also probes `/ready` twice a second. The simulator's sites sha
 
 - py-spy gave a quarter of the samples to socket writes and `ThreadPoolExecutor.submit`. They are where a thread is preempted, not where it computes. A sampler of CPU time gave `submit` 1%.
 - We expected aiohttp's client to be most of an etcd call's cost in a worker.
+
+## The sites
+
+In py-spy's samples of 8 `full` sites with 4 steps, training and its commitment had 38%, the answers 23%, the copy of the best weights 12%, the payload 5% and the update's download and application 4%.
+The answers have no function above 6%. The copy truncated its file, and so allocated 82 MB of pages in each round. Overwriting it takes 8 to 12 ms in place of 22 to 32. Only the few sites that keep that copy gain.

@@ -78,8 +78,10 @@ class WeightsFile:
     def copy_file(self, path: Path) -> None:
         """Like the file itself, the copy is not fsynced. A failure leaves none, so that it uses no space."""
         try:
-            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, PRIVATE_FILE_MODE), "wb") as file:
+            # Overwriting the cached pages of an earlier copy is many times cheaper than allocating new ones.
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE), "wb") as file:
                 file.write(self._buffer)
+                file.truncate()
         except OSError:
             path.unlink(missing_ok=True)
             raise
