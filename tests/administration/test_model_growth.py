@@ -90,7 +90,7 @@ def test_growth_names_the_declining_sites_and_refuses_other_changes(tmp_path):
         report_limits(pool, "north", SiteSettings())
         report_limits(pool, "south", SiteSettings(disclosure=any_network, max_disk_gb=0.001))
         before = read_config(pool)
-        summary = pool.run_json_command("grow-model", "--set=model.latent_width=128", "--dry-run")
+        summary = pool.run_json_command("grow-model", "--set=model.hidden_width=3136", "--dry-run")
         sites = {site["name"]: site for site in summary["declining_sites"]}
         assert {name: site["has_reported_limits"] for name, site in sites.items()} == {
             "north": True,
@@ -100,7 +100,7 @@ def test_growth_names_the_declining_sites_and_refuses_other_changes(tmp_path):
         assert "allow_any_network = true" in sites["north"]["cause"]
         assert "max_disk_gb is 0.001" in sites["south"]["cause"]
         for assignment, message in (
-            ("model.latent_width=128", "nothing was changed"),
+            ("model.hidden_width=3136", "nothing was changed"),
             ("model.hidden_width=64", "has width 64, expected at least 128"),
             ("model.hidden_width=128", "no layer grows"),
             ("model.hidden_width=200", "expected a multiple of 64"),

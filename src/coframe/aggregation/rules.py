@@ -52,6 +52,7 @@ class CombiningRules:
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
     has_steady_shares: bool = False
     centers_frames: bool = False  # Whether sites train on, and use the revisions with, centered frames.
+    allows_growth: bool = False  # Whether a round can have a wider model than its base revision.
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
         return payload.get_payload_size(model, recipe, self.get_probe_count(model))
@@ -74,7 +75,7 @@ class CombiningRules:
         """
         if published is None or not has_same_config_layout(published.version, record.version):
             return UNSET
-        if published.weights.size != record.base_weights.size:  # The model has grown.
+        if self.allows_growth and published.weights.size != record.base_weights.size:
             return UNSET
         return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
 

@@ -29,5 +29,6 @@ VERSION_5_COMBINING = CombiningRules(
     choose_remedy=choose_remedy,
     has_steady_shares=True,
     centers_frames=True,
+    allows_growth=True,
 )
 VERSION_5 = replace(VERSION_4, version=5, audit=VERSION_5_AUDIT, combining=VERSION_5_COMBINING)
