@@ -72,3 +72,14 @@ A site that polls also probes `/ready` twice a second. The simulator's sites sha
 
 In py-spy's samples of 8 `full` sites with 4 steps, training and its commitment had 38%, the answers 23%, the copy of the best weights 12%, the payload 5% and the update's download and application 4%.
 The answers have no function above 6%. The copy truncated its file, and so allocated 82 MB of pages in each round. Overwriting it takes 8 to 12 ms in place of 22 to 32. Only the few sites that keep that copy gain.
+
+## Against release 0.4.0
+
+Both ran at the same time. The rounds are three of `delta_cost.py small` with 48 sites.
+
+| Release | Idle cores | API workers, ms a delta | etcd, ms a delta |
+|---|---|---|---|
+| 0.4.0 | 0.41 | 54 to 60 | 50 to 54 |
+| With the kept changes | 0.25 | 65 to 69 | 43 to 49 |
+
+So the API workers still cost more than in 0.4.0. They now also serve three polls of the pool log for each site, and the shards that the second region reads.
