@@ -10,7 +10,7 @@ from coframe.protocol.members import Member
 from coframe.protocol.rounds import Refusal, RefusedAttempt
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.pool_keys import NODE_KEYS
-from tests.node.test_ledger import open_round
+from tests.node.test_ledger import build_slot, open_round
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 
@@ -28,6 +28,9 @@ class LaggingStore(SqliteStore):
 
     async def get_local_range(self, key_range):
         return {key: value for key, value in self.replica.items() if key_range[0] <= key.encode() < key_range[1]}
+
+    async def list_local_keys(self, prefix):
+        return [key for key in self.replica if key.startswith(prefix)]
 
     async def _read_range(self, key_range):
         self.remote_read_count += 1
@@ -53,6 +56,21 @@ async def test_attempts_are_read_locally_once_the_replica_has_the_close(store):
     assert await ledger.list_attempts(1) == [attempt]
     await store.update_replica()
     assert await ledger.list_attempts(1) == [attempt]
+    assert store.remote_read_count == 0
+
+
+async def test_slots_are_read_locally_only_if_the_replica_has_the_close(store):
+    ledger, slots = Ledger(store, NODE_KEYS), [build_slot("known"), build_slot("new")]
+    state = await open_round(
+        ledger, replace(RECORD_2, round_number=(number := slots[0].commitment.message.round_number))
+    )
+    await store.update_replica()
+    for slot in slots:
+        assert await ledger.swap_slot(None, slot, state)
+    assert await ledger.close_round(state)
+    assert await ledger.list_closed_slots(number, {"known"}) is None
+    await store.update_replica()
+    assert await ledger.list_closed_slots(number, {"known"}) == slots[1:]
     assert store.remote_read_count == 0
 
 

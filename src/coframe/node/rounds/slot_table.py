@@ -130,7 +130,13 @@ class SlotTable:
 
     async def read_closed_slots(self) -> None:
         """Learn of every saved delta. The caller must know that the round has closed, so that none can follow."""
-        if not self._has_all_slots and not self.is_complete:
+        if self._has_all_slots or self.is_complete:
+            return
+        saved_sites = {name for name, slot in self.slots.items() if slot.is_saved}
+        # Between regions, the linearizable reads below take up to 3 s.
+        if (slots := await self._ledger.list_closed_slots(self.round_number, saved_sites)) is not None:
+            self.adopt_slots(slots)
+        else:
             await self._read_undecided_slots(await self._ledger.list_participants(self.round_number))
             # Read the state last: the slots are complete only if the round had not ended.
             if (await self._ledger.get_state()).ended_round_number >= self.round_number:

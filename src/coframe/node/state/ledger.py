@@ -5,7 +5,7 @@ attempt of the same write committed after it timed out. No compared value ever r
 rounds and slots only advance, and settings and members have a generation.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, TypeVar
 
@@ -484,6 +484,19 @@ class Ledger:
         """Return the sites that have a slot."""
         prefix = _format_slot_key(round_number, "")
         return [key.removeprefix(prefix) for key in await self._metadata.list_keys(prefix)]
+
+    async def list_closed_slots(self, round_number: int, omitted_sites: Collection[str]) -> list[Slot] | None:
+        """Return the other sites' slots from this node's replica, or None unless the round is closed there.
+
+        Such a replica has every saved slot, but it may lack a later answer or verdict.
+        """
+        if not await self._is_locally_closed(round_number):
+            return None
+        prefix = _format_slot_key(round_number, "")
+        names = [key.removeprefix(prefix) for key in await self._metadata.list_local_keys(prefix)]
+        slots = [await self.get_local_slot(round_number, name) for name in names if name not in omitted_sites]
+        # The round's end deletes its slots.
+        return list(filter(None, slots)) if await self._is_locally_closed(round_number) else None
 
     def watch_slots(self, round_number: int) -> AsyncIterator[tuple[bool, list[Slot]]]:
         return self._watch_messages(_format_slot_key(round_number, ""), Slot)

@@ -130,6 +130,9 @@ class ChecksumStore(MetadataStore):
     async def list_keys(self, prefix: str) -> list[str]:
         return await self.backend.list_keys(prefix)
 
+    async def list_local_keys(self, prefix: str) -> list[str]:
+        return await self.backend.list_local_keys(prefix)
+
     async def watch(self, prefix: str) -> AsyncGenerator[WatchEvent, None]:
         while True:
             try:

@@ -110,6 +110,9 @@ class EtcdStore(MetadataStore):
     async def list_keys(self, prefix: str) -> list[str]:
         return list((await self._read_snapshot(compute_prefix_range(prefix), keys_only=True)).records)
 
+    async def list_local_keys(self, prefix: str) -> list[str]:
+        return list((await self._read_snapshot(compute_prefix_range(prefix), keys_only=True, is_local=True)).records)
+
     async def iterate_pages(self) -> AsyncIterator[dict[str, bytes]]:
         async for _, page in self._read_pages(compute_prefix_range(""), keys_only=False, is_snapshot=False):
             yield page

@@ -85,6 +85,10 @@ class MetadataStore(ABC):
         """Return the keys of ``get_prefix``."""
         return list(await self.get_prefix(prefix))
 
+    async def list_local_keys(self, prefix: str) -> list[str]:
+        """Like ``list_keys``, but from this node's replica, which may lag."""
+        return await self.list_keys(prefix)
+
     async def iterate_pages(self) -> AsyncIterator[dict[str, bytes]]:
         """Yield all records. Each page is a snapshot, and a later page may be a later one."""
         yield await self.get_prefix("")
