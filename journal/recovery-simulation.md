@@ -66,3 +66,9 @@ In the other, the stand-in for a backup had one region's signature, which no rea
 - The first round's report is assumed to be on every node once a second round has ended.
 - The sites repeat their round as `SiteClient` does, but are not that class. `tests/site/test_witness.py` and `tests/node/cluster/` run the real one.
 - No snapshot from before a discontinuity starts after it, and an administrator's command has always seen the first appointment. Both are [known limits](recovery-limits.md).
+
+## With signed administration
+
+Of 850 schedules, one [stalled on the new check of the carryover](signed-administration.md#wrong-guesses), and none forked. After its fix, 900 others had no violation, and R lowered to n − W still forks at the fourth seed.
+
+With the real commands, three nodes and one site on real logs, on three loaded cores: the pool served 5.7 to 7.1 s after a restart of all nodes, and 4.4 to 4.7 s after a second node's restart while the third was down (three runs each).

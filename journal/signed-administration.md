@@ -51,7 +51,7 @@ It is paid at an opening, by each of two nodes, and not between the close and th
 | 4,000 | 2.8 ms | 1.2 s | 5.8 MB | 1.5 MB |
 
 Any later change stores a proof of about 512 bytes for each member, beside the new roster. An administrator's write takes one more request. Each computing node signs one more message at the close.
-The source grew by about 1,300 lines, and lost 20.
+With the [timeouts and the other fixes](two-region-review.md#suspected-and-tested-later), the source gained about 1,700 lines and lost 160.
 
 ## What remains
 
