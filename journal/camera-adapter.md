@@ -10,7 +10,7 @@ A prototype in PyTorch had shown that an affine warp and a color matrix repair t
 **The adapter is a stem.** The projection keeps only what the public frames show, so no map of the features can undo a mirror. The warp is linear in the pixels, so it folds into `frame_projection` and `frame_bias`.
 The caches, training, scores and exports then need no further step. The price is one more decoding of the logs after each change. The stored offset and rotation are bound to the adapter that they were fitted with.
 
-**No gradients.** The site has only the integer network. With 15 parameters, Gauss-Newton on finite differences needs about 20 evaluations an iteration, after 48 for the flips and channel orders. A fit takes 1 to 3 CPU-seconds for `small`.
+**No gradients.** The site has only the integer network. With 15 parameters, Gauss-Newton on finite differences needs about 20 evaluations an iteration, after 48 for the flips and channel orders. A fit takes 1 to 3 CPU-seconds for `small`, and 10 for `full`.
 
 ## What the fit minimizes
 

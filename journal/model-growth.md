@@ -42,4 +42,4 @@ An export holds the stem exactly, and the forward weights. Three things differ i
 - **The master weights' remainders** are lost. They are drawn at random, as in a widening.
 - **The check that simulated sites improve the genesis** is skipped, since a trained model need not gain from a few public episodes.
 
-A site's export is refused: it has that site's columns, and its mean frame would become public. With 13 real episodes, `pool init` took 15 s from an export and 23 s without one, on differently loaded cores.
+A site's export is refused: it has that site's columns, and its mean frame would become public. With 13 real episodes, `pool init` took 15 s from an export and 23 s without one, on differently loaded cores. Widened to the size of `full`, it took 208 CPU-seconds. A growth at that size was not timed to its end.

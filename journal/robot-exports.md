@@ -23,7 +23,7 @@ Milliseconds on one core of a loaded AMD EPYC, the best of five:
 | `full` | 1,410, 490 | 28, 8 | 67, 60 |
 | `small` with DINOv2 | 2,120, 550 | 86, 165 | 0.4, 0.6 |
 
-Most of the first write is the import of `onnx`. ONNX Runtime is slow on a product with one row, which we left. `coframe model export` of a live `small` pool took 0.9 s, or 2.1 s for ONNX.
+Most of the first write is the import of `onnx`. ONNX Runtime is slow on a product with one row, which we left. `coframe model export` of a live `small` pool took 0.9 s, or 2.1 s for ONNX; with the size of `full`, 3.1 s and 5.4 s.
 
 **What failed.** ONNX Runtime 1.20 refused the file with DINOv2, while 1.32 ran it: inside `Scan` it knew no rank, and took an empty size for a `Resize`. The body now declares its input's shape. Both were run in an environment without Coframe.
 
@@ -43,4 +43,5 @@ A pinned export still follows the site's input transform, because a changed unit
 | Largest error | 1.2e-4 | 1.1e-4 | 1.4e-4 | 1.5e-4 | 3.8e-4 |
 | CPU milliseconds | 36 | 57 | 85 | 138 | 942 |
 
+The conversion takes 6 s. `pool init` on 10 real episodes at 112 x 112 took 232 CPU-seconds, and refused 3 episodes as too few. No round ran on that pool.
 Whether a pool learns more with it than with the ResNet-18, and from which block, was not measured.
