@@ -84,7 +84,7 @@ A lower threshold would not, because boxes reach 182. But scenes are *clusters*,
 In its prototype, the squared distance of two scenes was 690 to 1,470 times the variance within them, and no split of one scene exceeded 150. With four warehouses each, it found a scene of 1% three times, and those of 5%, 12% and 50% always.
 A search for skewness failed first: it found rare states of one scene.
 
-It is not in the product. It made only one or two splits among three or eight scenes, takes 0.5 to 1.4 s a round, and ignores a varying exposure. No method was adapted to it.
+[Connected components](scene-components.md) have since ended it. This prototype is not in the product. It made only one or two splits among three or eight scenes, takes 0.5 to 1.4 s a round, and ignores a varying exposure. No method was adapted to it.
 It was not measured on real logs, where each arrangement of objects may be a cluster that the model needs.
 
 ## Is 98% of the learning kept?

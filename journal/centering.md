@@ -97,9 +97,9 @@ So centering removes what the camera sees of the shelves completely. The rest is
 Centering leaves the differences between a site's scenes, as after a rearrangement of its shelves. In pools of 12 rounds, five of 20 sites had two warehouses each.
 
 **We first concluded that nothing showed.** The first-layer method recovered none of 30 floor plans, nor did a search for differences of two. But the reconstruction term makes the *decoder* learn that difference.
-`benchmarks/privacy/several_scenes.py` scores each true difference under the projector of the decoder's last layer, in standard deviations of other pairs of warehouses. A crude search on it recovered 2 of 20 floor plans.
+A benchmark, since merged into `benchmarks/privacy/second_scene.py`, scores each true difference under the projector of the decoder's last layer, in standard deviations of other pairs of warehouses. A crude search on it recovered 2 of 20 floor plans.
 
-A background varies between episodes and not within a step. So the site solves the generalized eigenproblem of its frames' covariance and that of their changes, and removes each direction with a ratio above 250 from its training examples.
+A background varies between episodes and not within a step. So the site solved (now `experiments/scene_projection.py`) the generalized eigenproblem of its frames' covariance and that of their changes, and removes each direction with a ratio above 250 from its training examples.
 
 | Seeds 1 and 2 | Scores of the five sites | Held-out ratios, seed 1 |
 |---|---|---|

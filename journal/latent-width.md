@@ -33,4 +33,4 @@ Synthetic warehouses, `hidden_width` 256, 8 sites, 6 rounds, one seed. The figur
 
 So the alignment loses nothing at any width, and the gain with a fixed camera is as small as the report found. A moving camera was not run again.
 
-What a wider latent memorizes has not been measured, so default sites decline one.
+What a wider latent memorizes is measured in [its own entry](wide-model-privacy.md).

@@ -1,4 +1,4 @@
-# Deltas and revisions disclose floor plans (open for deltas and several scenes)
+# Deltas and revisions disclose floor plans (open for deltas and turnover)
 
 - **IDs:** model 2, 8 and 33. Found by models that attacked the pool's privacy.
 - **How it shows:** a regression on simulated warehouses maps a delta to its site's shelves. Any member can apply it to the difference between
@@ -6,7 +6,7 @@
 - **Cause:** what a site's frames have in common is what its delta learns, and an update is a linear function of the deltas.
 - **Fixes that failed:** the weighting rules of [blind-separation.md](../blind-separation.md), and [noise on the update](../combining-attempts.md#noise-on-the-update).
 - **The variation of the shares is removed** in format version 5, by [steady shares](../steady-shares.md). The round's record names the earlier deltas by hash.
-- **The background in the weights is removed** by [centering](../centering.md), except that of [a rare second scene](../centering-recovery.md#a-rare-second-scene).
+- **The background in the weights is removed** by [centering](../centering.md), which now treats [each scene and its exposure](../scene-components.md) separately.
 - **Tests:** `tests/known_issues/test_privacy.py`; that for a delta is expected to fail. In version 4, with a tiny model, the AUC for a site's own shelves exceeds that for other sites' by 0.53 from its
   delta, and by 0.35 from the revisions around one absence (0.35 to 0.36 over three round seeds).
 
