@@ -90,6 +90,21 @@ async def test_payload_is_saved_after_another_node_has_pinned_its_commitment(led
     assert ledger.slot == Slot(FIRST, 0)
 
 
+async def test_failed_copy_of_the_request_may_start_the_pin_during_the_save(ledger, workers, monkeypatch):
+    assert await workers[0].defer_pin(FIRST)
+    state, slot = await workers[0].get_slot_for_payload(1, "site")
+    ledger.slot, swap_slot = slot, ledger.swap_slot  # Another node has pinned it.
+    ledger.is_released.set()
+
+    async def start_pin_and_swap(*arguments):
+        workers[0].start_deferred_pin(slot)
+        return await swap_slot(*arguments)
+
+    monkeypatch.setattr(ledger, "swap_slot", start_pin_and_swap)
+    await workers[0].mark_saved(state, slot, PROGRESS)
+    assert ledger.slot == Slot(FIRST, 0)
+
+
 @pytest.mark.parametrize("is_pin_started", [False, True])
 async def test_second_of_two_concurrent_commitments_gets_no_receipt(ledger, workers, is_pin_started):
     assert await workers[0].defer_pin(FIRST)

@@ -132,11 +132,11 @@ class SlotTransitions:
         saved, is_written = replace(slot, node_index=self._node_index), False
         if (pin := self._find_deferred_pin(slot)) is not None:
             pin.timer.cancel()
-            if pin.task is None:
+            if (pin_task := pin.task) is None:  # Another request of the site can start it during this write.
                 is_written = await self._ledger.swap_slot(None, saved, state)
             else:
-                await asyncio.wait([pin.task])
-            if not is_written and (pin.task is None or pin.task.exception() is not None):
+                await asyncio.wait([pin_task])
+            if not is_written and (pin_task is None or pin_task.exception() is not None):
                 await self.pin_commitment(slot.commitment)  # It raises a final refusal again.
         if is_written or await self._ledger.swap_slot(slot, saved, state):
             reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
