@@ -24,6 +24,9 @@ Without the count, all four tests with injected errors fail. It costs a few inta
 
 The first version also counted a 403 for one object, as an archived one gives. The batch that had it could never be indexed. Such an object is now unreadable if a listing still succeeds.
 
+A test hung for the request timeout in four of six runs. h5py holds its global lock during a read, and needs it to free any object, so a garbage collection on any thread waited for the store: there the test's proxy, in a site the event loop.
+Collection is now off during such a read. One that has already started can still wait for that read.
+
 ## Measurements
 
 A local MinIO on the same three cores, one run each, in seconds. No store with a real network's latency was measured.

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from obstore.store import S3Store
 
-from coframe.datasets import LogError, LogOptions, open_logs, store
+from coframe.datasets import LogError, LogOptions, hdf5, open_logs, store
 from coframe.datasets.catalog import Catalog
 from coframe.datasets.reader import StoreUnavailableError
 from coframe.datasets.store import StoreConfigError, parse_source
@@ -51,13 +51,15 @@ class FaultyProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _ProxyHandler)
         self.target, self.is_failing, self.failing_indices = target, False, set()
         self.targets, self.fault_count, self.body_size = [], 0, 0
-        self.is_open = threading.Event()
+        self.is_open, self.is_holding = threading.Event(), threading.Event()
         self.is_open.set()
 
 
 class _ProxyHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         proxy = self.server
+        if not proxy.is_open.is_set():
+            proxy.is_holding.set()
         proxy.is_open.wait()
         is_failing = proxy.is_failing or len(proxy.targets) in proxy.failing_indices
         proxy.targets.append(self.path)
@@ -71,13 +73,13 @@ class _ProxyHandler(BaseHTTPRequestHandler):
             with closing(http.client.HTTPConnection(proxy.target)) as connection, suppress(ConnectionError):
                 connection.request(self.command, self.path, headers=dict(self.headers))
                 body = (response := connection.getresponse()).read()
+                proxy.body_size += len(body)
                 self.send_response_only(response.status)
                 for name, value in response.getheaders():
                     self.send_header(name, value)
                 self.send_header("Connection", "close")
                 self.end_headers()
                 self.wfile.write(body[: len(body) // 2] if fault else body)
-                proxy.body_size += len(body)
 
     do_HEAD = do_GET  # noqa: N815
 
@@ -208,6 +210,24 @@ def test_rounds_sample_while_the_store_fails_and_the_refill_then_continues(tmp_p
         proxy.is_open.set()
         source.wait_for_refill()
         assert source.cached_count > cached_count and source.refill_problem is None
+
+
+def test_garbage_collection_does_not_wait_for_an_hdf5_read(tmp_path, server, proxy):
+    writers.write_random_logs(path := tmp_path / "logs/a.hdf5", 1)
+    with h5py.File(path) as file:
+        groups = [file["data"]]
+    url = upload_directory(server, path.parent) / path.name
+    assert url.exists()  # The next request is then a read.
+    proxy.is_open.clear()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(hdf5.count_episodes, url)
+        proxy.is_holding.wait()
+        cycle = [groups.pop()]
+        cycle.append(cycle)
+        del cycle
+        assert len([[] for _ in range(100_000)]) and not future.done()  # These allocations start collections.
+        proxy.is_open.set()
+        assert future.result() == 1
 
 
 def test_object_that_is_replaced_while_it_is_open_is_not_mixed(tmp_path, server, proxy):

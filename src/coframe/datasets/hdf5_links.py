@@ -1,5 +1,7 @@
 """The files that hold the datasets of an HDF5 file: through external links, virtual datasets and external storage."""
 
+import gc
+import io
 import math
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -10,15 +12,31 @@ from typing import Any
 import h5py
 import numpy as np
 
-from coframe.datasets.store import StorePath
+from coframe.datasets.store import StoreFile, StorePath
 
 _STORE_LIMIT = "an HDF5 file in an object store must hold its own datasets"  # HDF5 would open local files or itself.
+
+
+class _StoreFile(StoreFile):
+    """h5py holds its global lock during a read, and needs it to free any of its objects.
+
+    A garbage collection on another thread, such as the site's event loop, would therefore wait for the store.
+    """
+
+    def readinto(self, buffer: Any) -> int:
+        was_enabled = gc.isenabled()  # That lock also serializes these calls.
+        gc.disable()
+        try:
+            return super().readinto(buffer)
+        finally:
+            if was_enabled:
+                gc.enable()
 
 
 def open_file(path: Path) -> h5py.File:
     """Open without a lock, which would make a recorder's append fail."""
     if isinstance(path, StorePath):
-        return h5py.File(path.open("rb"), "r")
+        return h5py.File(io.BufferedReader(_StoreFile(path)), "r")
     try:
         return h5py.File(path, "r", locking=False)
     except OSError as error:
