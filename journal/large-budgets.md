@@ -14,9 +14,11 @@ Figures are from 6 cores of a shared AMD EPYC with AVX-512, and from one run unl
 It peaked at 5.5 and 5.9 GB, and its files took 6.9 GB of the default 10. The caches get no space, because they leave twice a round's reserved size.
 
 **One round was not enough of a test.** In a second, the site fitted its action map before it trained, on one thread: the delta took 480 s. A paused scoring job held a copy of the weights and a packed network, for a peak of 8.08 GB.
-The fit and the scores now use the site's threads, and the fit drops its network before it pauses.
+The fit and the scores now use the site's threads, and the fit drops its network before it pauses. A third run, which shared its cores with another benchmark, peaked at 7.42 GB, and took 338 s for that delta.
+Its answers took 53 and 77 s, of a timeout of 80. So a site that has only about 3 of its cores needs a lower `site_core_count` at `pool init`.
 
 Of the answers' 28 s, 15 train the unstored layers again, 3 unpack the tensors, 4 replay the strips and 2 hash the files. Hashing the segments in parallel gained about 1 s.
+Storing the encoder's square layer too should save about 11 s, and would reserve 9.8 GB of the 10. That is calculated, and was not built.
 
 ## The schedule
 

@@ -51,4 +51,12 @@ The check now also accepts the deltas' first-order gain. Two deltas remain a sma
 
 ## Learning
 
-`python -m benchmarks.large.learning` compares the presets.
+`python -m benchmarks.large.learning --sites 3 --rounds 2`, with synthetic warehouses and one seed. The figures are the held-out ratios at 1 and 5 steps. Every delta had the full weight.
+
+| Preset | Genesis | Round 1 | Round 2 |
+|---|---|---|---|
+| `full` | 0.634, 0.517 | 0.494, 0.415 | 0.439, 0.393 |
+| `large` | 0.437, 0.415 | 0.403, 0.383 | 0.355, 0.347 |
+
+This shows that `large` learns, and no gain from its size: its lead comes from its genesis and perhaps its latent. One delta took a predictor of 1,536 units to 0.413, and that of 7,552 to 0.408, at 16 times the CPU time.
+Nothing was run to convergence.
