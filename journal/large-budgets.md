@@ -75,6 +75,8 @@ In one run, sites were told for a few seconds to avoid two nodes; we did not fin
 its last user had ended after the second of the two collections that follow a round. They now continue until the round's context is gone.
 A halving needs a fifth copy of the weights, so the node first drops the fills.
 
+With 12 sites, a standby reads the payloads. With many it imports a sum, for which the exporter can hold a copy of its sum and the export: up to 2.4 GB more. That was not measured.
+
 The sites of a machine share one file for each revision, which saves each 2.4 GB.
 
 ## 400 sites, extrapolated
