@@ -8,11 +8,14 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.api import request_waits
 from coframe.node.api.request_waits import IntervalUnion, RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.transfers import WorkerReport
+from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.health import PeerHealth
 
@@ -25,7 +28,7 @@ class RecordingControl:
 
     @asynccontextmanager
     async def open_reply(self, _node_index, _path, report):
-        self.reports.put_nowait(report)
+        self.reports.put_nowait(decode_message(encode_message(report), WorkerReport))
         yield
 
 
@@ -41,6 +44,18 @@ async def test_backoff_after_a_failure_of_the_node_counts_as_its_delay():
 
     async with asyncio.timeout(10):
         await run_until_first(monitor.run(VIEW, lambda: 0), wait_for_delay())
+
+
+async def test_report_with_the_rate_to_a_distant_node_is_sent():
+    """The core worker takes a missing report for a stall, which extends the round."""
+    control, health = RecordingControl(), PeerHealth(0, 2)
+    health.adopt_view(replace(health.view, round_trips_ms=((0, 70), (70, 0))))
+    with health.measure_transfer(1, 7_000_000):
+        pass
+    monitor = TransferMonitor(control, SimpleNamespace(node_index=0, node_count=2), 0, health)
+    async with asyncio.timeout(10):
+        report = await run_until_first(monitor.run(VIEW, lambda: 0), control.reports.get())
+    assert dict(report.rates_bytes_per_s) == {1: pytest.approx(100_000_000, rel=0.9)}
 
 
 @settings(derandomize=True, deadline=None)

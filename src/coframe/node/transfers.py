@@ -5,8 +5,6 @@ import math
 import time
 from collections.abc import Iterable
 
-import msgspec
-
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
 from coframe.node.control import ControlClient
@@ -32,7 +30,7 @@ class WorkerReport(Message, frozen=True):
     lost_workers: tuple[Count, ...] = ()  # From the core worker: the API workers that are silent or have restarted.
     is_volume_hung: bool = False  # A file operation of the worker's blob store does not return. Implies ``has_failed``.
     suspected_nodes: tuple[Count, ...] = ()  # Evidence for the failure detector of the worker's node, like the rates.
-    rates_bytes_per_s: dict[Count, Count] = msgspec.field(default_factory=dict)
+    rates_bytes_per_s: tuple[tuple[Count, Count], ...] = ()  # With the node index: a message's dict keys are strings.
     pause_ms: Count = 0  # The worker is quiet, and its next report is due this much later than usual.
 
 

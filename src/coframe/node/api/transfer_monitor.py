@@ -167,7 +167,7 @@ class TransferMonitor:
                 self._round_number,
                 is_volume_hung=is_volume_hung,
                 suspected_nodes=tuple(self._health.unreported_suspicions),
-                rates_bytes_per_s=self._health.take_rates(),
+                rates_bytes_per_s=tuple(self._health.take_rates().items()),
                 pause_ms=round(1000 * pause_s),
             )
             self._has_failed = False

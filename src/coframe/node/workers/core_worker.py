@@ -180,7 +180,7 @@ class CoreWorker:
         if report.delays_ms or report.has_failed or report.is_stalled:
             self.peers.record_activity()
         if report.node_index == self.peers.node_index:
-            self.peers.record_evidence(report.suspected_nodes, report.rates_bytes_per_s)
+            self.peers.record_evidence(report.suspected_nodes, dict(report.rates_bytes_per_s))
             if report.is_volume_hung:
                 self.peers.record_lag(report.node_index)  # Its peers notice only while they have pieces to write.
         if (active := self._follower.active) is None:
