@@ -1,6 +1,7 @@
 """The conversion, the probes and the momentum of a grown model."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -12,16 +13,18 @@ from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.formats.base_weights import load_conversion
 from coframe.formats.growth import derive_revision_config, fit_assets, grow_config
 from coframe.model.data import EpisodeSource
-from coframe.model.layout import initialize_weights
+from coframe.model.layout import get_parameter_count, initialize_weights
 from coframe.model.network import Network
 from coframe.model.widening import widen_weights
+from coframe.node.state.base_converter import BaseConverter
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import build_assets, create_open_config
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.site_frame import align_to_site_frame
+from tests.release.vectors import RECORD_2
 
 MODEL = MODEL_PRESETS["small"]
 WEIGHTS = initialize_weights(MODEL, 1)
@@ -50,6 +53,16 @@ async def test_revision_of_each_earlier_model_keeps_its_ratios(model):
     converted = np.frombuffer(await convert_weights(weights), np.int32)
     expected = measure_held_out_ratios(model, weights, ASSETS.validation, 256)
     assert measure_held_out_ratios(TWICE_GROWN.model, converted, ASSETS.validation, 256) == expected
+
+
+async def test_growth_between_two_attempts_to_open_a_round_gets_its_own_conversion():
+    blobs = SimpleNamespace(get=AsyncMock(return_value=WEIGHTS.tobytes()), put=AsyncMock())
+    runtime = SimpleNamespace(blobs=blobs, genesis=None, settings=SimpleNamespace(evaluator_thread_count=1))
+    converter, base = BaseConverter(runtime), SimpleNamespace(number=1, **vars(describe_revision(WEIGHTS)))
+    for config in (grow_config(CONFIG, WIDER), TWICE_GROWN):
+        record = replace(RECORD_2, config=describe_blob(BlobKind.RECORD, 0, encode_message(config)))
+        converted = await converter.convert_record(record, config, base, base)
+        assert converted.base_weights.size == 4 * get_parameter_count(config.model)
 
 
 async def test_conversion_keeps_its_bits():

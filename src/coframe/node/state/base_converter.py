@@ -17,7 +17,7 @@ class BaseConverter:
         self._blobs, self._genesis = runtime.blobs, runtime.genesis
         self._thread_count = runtime.settings.evaluator_thread_count
         # A conversion takes seconds, so it outlives a failed attempt to open the round.
-        self._stored: TaskCache[tuple[int, BlobRef], BlobRef] = TaskCache(1)
+        self._stored: TaskCache[tuple[int, BlobRef, BlobRef], BlobRef] = TaskCache(1)
 
     async def convert_record(
         self, record: RoundRecord, config: PoolConfig, base: Revision, best: Revision
@@ -32,8 +32,8 @@ class BaseConverter:
             return blob
 
         if needs_conversion(base, config):
-            weights = await self._stored.get_result((record.round_number, base.weights), store_conversion)
-            record = replace(record, base_weights=weights)
+            key = record.round_number, base.weights, record.config  # The model can grow between two attempts.
+            record = replace(record, base_weights=await self._stored.get_result(key, store_conversion))
         elif not needs_conversion(best, config):
             return record
         # Only the base is converted. An upgrade also changes the error measure, so no earlier revision could serve.
