@@ -200,6 +200,16 @@ def test_named_episodes_are_in_the_evaluation_batch_and_never_trained_on(tmp_pat
         assert collect_training_frames(source, 4) <= training
 
 
+def test_copies_of_a_named_episode_are_trained_on_in_no_batch(tmp_path, logs_directory, monkeypatch):
+    for index in range(6):
+        shutil.copy2(logs_directory / "1/30.hdf5", logs_directory / f"{index}/copy.hdf5")
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=LogOptions(held_out=("1/30.hdf5",))) as source:
+        held_out = collect_frames(source.sample_held_out(10**6, 5, b""))
+        assert len(held_out) == FRAME_COUNT
+        assert held_out.isdisjoint(collect_training_frames(source, 4))
+
+
 def test_batch_grows_until_it_has_the_selected_episodes(tmp_path, logs_directory, monkeypatch):
     lower_limits(monkeypatch)
     monkeypatch.setattr(site_inputs, "MIN_SAMPLED_FRAME_COUNT", 1000)

@@ -10,10 +10,10 @@ import numpy as np
 from coframe.aggregation.validation import HORIZON
 from coframe.datasets.clips import ClipReader, count_windows
 from coframe.datasets.disk_cache import READER_VERSION, DiskCache
-from coframe.datasets.episode_keys import NO_KEYS, compute_version_keys
+from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, compute_version_keys
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.features import FeatureReader
-from coframe.datasets.held_out import BatchScope, HeldOutSplit
+from coframe.datasets.held_out import BatchScope, HeldOutSplit, add_copies
 from coframe.datasets.logs import Logs
 from coframe.datasets.matching import match_logs
 from coframe.datasets.options import SamplingWeights
@@ -45,9 +45,14 @@ def _get_modification_time(episode: IndexedEpisode) -> float:
 
 
 class EpisodeBatch:
-    def __init__(self, logs: Logs, settings: BatchSettings, scope: BatchScope) -> None:
-        """Raises MismatchError if the logs do not have the stem's inputs. Complete logs ignore `scope`."""
-        self._settings, self._split = settings, settings.split
+    def __init__(
+        self, logs: Logs, settings: BatchSettings, scope: BatchScope, named_keys: EpisodeKeys = NO_KEYS
+    ) -> None:
+        """Raises MismatchError if the logs do not have the stem's inputs. Complete logs ignore `scope`.
+
+        `named_keys` are those of the evaluation batch, which identify copies of the episodes that `held_out` names.
+        """
+        self._settings, self._split, self.named_keys = settings, settings.split, named_keys
         self._scope, split = BatchScope.ALL if logs.listing.is_complete else scope, settings.split
         with require_store():
             used_ids = split.load_known_keys(self._scope) if split else NO_KEYS
@@ -65,13 +70,13 @@ class EpisodeBatch:
         logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
         transition_counts, window_counts = (count_windows(episodes, self.step, steps) for steps in (1, HORIZON))
         is_eligible = (window_counts > 0) & (not logs.options.held_out)
-        self.is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
+        self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
             episodes, transition_counts, is_eligible, reading_key, self._scope
         )
         if logs.options.held_out:
-            self.is_held_out |= split.add_copies(
-                logs.find_named_episodes(logs.options.held_out)[0], self._version_keys, reading_key
-            )
+            is_named = logs.find_named_episodes(logs.options.held_out)[0]
+            is_named, self.named_keys = add_copies(is_named, copy_keys, self.named_keys)
+            self.is_held_out |= is_named
         self.is_assigned, exclusions = ~is_ambiguous, []
         self.is_assigned[list(problems)] = False
         if is_ambiguous.any():

@@ -57,6 +57,7 @@ class Assignment(NamedTuple):
     problems: dict[int, str]
     version_keys: EpisodeKeys  # Of the files as they were when the sides were looked up.
     is_ambiguous: NDArray[np.bool_]  # On neither side, because it can be a copy of an episode of either.
+    copy_keys: EpisodeKeys  # [key, episode]: the content key, and then the keys of the actions.
 
 
 class _StoredKeys(NamedTuple):
@@ -122,6 +123,19 @@ def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
             merged_keys = min_keys[groups]
         if np.array_equal(merged_keys, previous_keys):
             return merged_keys
+
+
+def add_copies(
+    is_named: NDArray[np.bool_], copy_keys: EpisodeKeys, named_keys: EpisodeKeys
+) -> tuple[NDArray[np.bool_], EpisodeKeys]:
+    """Return `is_named` with the copies of those episodes, but not the other runs of their scripts, and their keys.
+
+    `named_keys` are the keys that this function returned for another batch, whose episodes' copies count too.
+    """
+    key_rows = np.stack([copy_keys[0], *(_replace_scripted_keys(keys, copy_keys[0]) for keys in copy_keys[1:])])
+    groups = _merge_groups(list(key_rows))
+    is_copy = np.isin(groups, groups[is_named | np.isin(key_rows, named_keys).any(axis=0)])
+    return is_copy, np.unique(key_rows[:, is_copy])
 
 
 def _collect_anchors(
@@ -216,7 +230,8 @@ class HeldOutSplit:
             read_version_keys = combine_keys("version as read", version_keys, reading_key)
             is_unread = is_new | ~np.isin(read_version_keys, stored_keys)
             if not is_unread.any():
-                return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool))
+                copy_keys = _look_up_contents(read_version_keys, contents)
+                return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool), copy_keys)
             content, unread_indices = np.zeros(len(episodes), CONTENT_KEYS_TYPE), np.flatnonzero(is_unread)
             content[is_unread], failures = compute_content_keys(
                 episodes[is_unread], self._thread_count, stored.short_episodes
@@ -296,7 +311,7 @@ class HeldOutSplit:
             counts = None if is_provisional else transition_counts
             read_contents = np.stack([read_version_keys, content_keys, *action_keys], 1)[is_read]
             contents = np.concatenate([read_contents, contents[~np.isin(contents[:, 0], read_contents[:, 0])]])
-            content_keys, *shared_keys = _look_up_contents(read_version_keys, contents)
+            content_keys, *shared_keys = copy_keys = _look_up_contents(read_version_keys, contents)
             copies = _Copies(content_keys, _merge_groups([content_keys, *shared_keys]))
             # An episode with the actions of a training episode, also of a deleted one, can be its copy.
             training_actions = contents[np.isin(contents[:, 1], training_keys), 2:]
@@ -307,7 +322,7 @@ class HeldOutSplit:
             else:
                 self._hold_out_new(ids, copies, counts, is_eligible, is_candidate, is_held_out)
             if scope == BatchScope.TRAINING:
-                return Assignment(is_held_out, problems, version_keys, is_ambiguous)
+                return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
             keys = np.stack(
                 [
                     version_keys,
@@ -347,16 +362,7 @@ class HeldOutSplit:
                 sides["key_version"] = np.array([_KEY_VERSION])
             check_requests()
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
-            return Assignment(is_held_out, problems, version_keys, is_ambiguous)
-
-    def add_copies(
-        self, is_named: NDArray[np.bool_], version_keys: EpisodeKeys, reading_key: bytes
-    ) -> NDArray[np.bool_]:
-        """Return `is_named` with the copies of those episodes, but not with the other runs of their scripts."""
-        read_version_keys = combine_keys("version as read", version_keys, reading_key)
-        content_keys, *action_keys = _look_up_contents(read_version_keys, self._load_keys().contents)
-        groups = _merge_groups([content_keys, *(_replace_scripted_keys(keys, content_keys) for keys in action_keys)])
-        return np.isin(groups, groups[is_named])
+            return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""

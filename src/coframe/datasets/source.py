@@ -292,7 +292,8 @@ class LogSource:
             return None
         is_first = self._needs_first_batch
         try:
-            self._latest_batch = EpisodeBatch(self._index_batch(is_first), self._settings, BatchScope.TRAINING)
+            logs = self._index_batch(is_first)
+            self._latest_batch = EpisodeBatch(logs, self._settings, BatchScope.TRAINING, self.batch.named_keys)
         except StoreUnavailableError:
             raise
         except MismatchError as error:
