@@ -131,3 +131,47 @@ Four mutations each failed a test: a constant founding nonce, a node that does n
 The constant nonce passed the test of reinstalled nodes, and failed only that of the nonce. The restored assertions that showed no bug were not mutated.
 
 I took the re-stated test of oscillation for weaker, and raised `typical_gain` for six rounds. Honest weights fell to 0.34. But the old test left that value alone, and raised gains without raised deltas cannot occur, so I dropped my version.
+
+## Second reading: from `e86074b4` to the feature freeze
+
+**This reading is a model's too,** one that wrote none of the changes. It read the diff of each test file that lost or changed a line, and of the files that only gained lines it read those that changed
+a table or an existing test. It read no new test file as a whole. No test file was deleted.
+
+| Test | What had changed | Now |
+|---|---|---|
+| `deterministic/checker.py`: a slot's first write | Any progress of 1 passed, so also an answer or a verdict in a slot that was never saved | Only a pin or a save passes |
+| `deterministic/test_cross_check.py`: a lost region | It required only the deltas that were decided before the fault. The substitute could add those of the next 5 s at any time. | Each addition after the limit must belong to a verdict after it |
+| `node/cluster/test_restore.py`: lost weights | Its wait also matched a partial file, whose name now has the digest, so the deletion could race with the rename | It waits for the committed file. It must delete an update and two revisions' weights, since either of those rebuilds the head. |
+
+These follow a deliberate change of the product, and are weaker or different:
+
+| Test | Change |
+|---|---|
+| `site/test_scene_differences.py` | One scene may have 0.2% of its examples changed, instead of none. Over 99% of the changes must be exact, instead of a squared error below 2%. The least sample fell from 8,192 to 4,096. One expected failure passes. |
+| `alignment/test_wide_latents.py`, `site/test_disclosure_policy.py` | A default site accepts the latent and the predictor of `large`. The declined cases moved to the new limits. |
+| `deterministic/checker.py`, `deterministic/recovery/checker.py`: answers | An etcd record with the right hash may replace an answer's blob until the last answer or a verdict. `test_inline_answers.py` has the control. |
+| `deterministic/blobs.py` | The simulator waits for the write of derived weights and rebuilds none. **So no schedule crashes a node between a publication and that write.** |
+| `node/test_leadership.py` | The leadership leaves node 4 after the loss of nodes 0 and 1 |
+| `site/test_site_model.py` | The largest report has the site's limits, and its own limit rose from 2,048 to 3,072 bytes |
+| `storage/blobs/test_maintenance_plan.py` | It also expects the round whose weights leave use |
+
+These are as strict as before, or stricter:
+
+| Tests | Change |
+|---|---|
+| `deterministic/mutations.py` | Eight seeds changed, and each must still show its violation. Four timer mutations also remove the second region's confirmation, which hides them. `test_round_clock.py` has the jump after a restart directly. |
+| `audit/test_harm.py`, `deterministic/test_node_loss.py`, `node/test_log_entries.py` | Three expected failures pass within their limits. The first also compares with the honest sites alone. |
+| `node/test_pipelined_commitments.py`, `deterministic/test_unchecked_slots.py` | The same faults with a deferred pin. The conflict runs with and without a started pin. |
+| `deterministic/test_signatures.py`, `nodes.py`, `test_node_faults.py`, `recovery/test_scripted_outages.py` | Signed requests in the setup, and the same assertions. One reverted variant must disable a further check. |
+| `aggregation/test_context.py`, `protocol/test_vrf.py`, `storage/test_congestion.py` | They assert more |
+| `node/test_fills.py`, `logs/test_site_logs.py` | A pool for each test; one thread, the former default |
+| `test_accumulator.py`, `test_member_writes.py`, `test_backup.py`, `test_reputation.py`, `test_capture_stamps.py`, `test_changed_logs.py`, `test_encoder.py`, `test_formats.py`, `test_optional_columns.py`, `test_reencoded_copies.py`, `test_stored_sites.py`, `test_exports.py`, `site_process.py`, `evaluation.py` | Only names, arguments and mocks |
+
+There is one new expected failure, `test_wrong_timeouts.py::test_answer_that_the_receiving_host_replaces_is_no_offense`. It is a known issue.
+
+The same reader checked the rebuilt weights, the deferred pin, the local reads, the spare regions, the growth and the sampled logs against the promises. Two tests failed before their fixes:
+
+- `test_growth.py::test_growth_between_two_attempts...`: a node cached the converted base by the round and the base alone. After a second growth before the round opened, it proposed or expected weights of the earlier model.
+- `test_large_logs.py::test_copies_of_a_named_episode...`: in sampled logs, a copy of an episode that `held_out` names was trained on, which 0.4.0 prevented. Each batch now gets the keys of the evaluation batch's named episodes.
+
+Read, but not reproduced: in sampled logs, nothing stores a training side. So an episode that was trained on as one of over three runs of a script in its batch can be held out by a later evaluation batch that has fewer runs.

@@ -96,7 +96,7 @@ class Checker:
         subject = f"the slot of {name} in round {number}"
         if previous is not None and previous.verdict is not None:
             self.report_violation("write-once verdict", f"{subject} changed from {previous.verdict} to {verdict}")
-        is_next = slot.progress <= 1 if previous is None else slot.progress == previous.progress + 1
+        is_next = slot.progress == (slot.is_saved if previous is None else previous.progress + 1)
         is_extension = previous is None or (
             slot.commitment == previous.commitment and slot.answers[: len(previous.answers)] == previous.answers
         )

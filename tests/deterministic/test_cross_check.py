@@ -138,6 +138,10 @@ def test_lost_region_is_replaced_once_and_the_substitute_has_the_sum_before_the_
     added = [event for event in early_events if (event.process, event.name) == ("node4/core", "delta_added")]
     accepted_sites = {event.fields["site"] for event in decided if event.fields["verdict"] == "accepted"}
     assert set() < accepted_sites <= {event.fields["site"] for event in added}
+    late_events = [event for event in trace if event.time_s >= started_s + FAILOVER_S]
+    restored = [event for event in late_events if (event.process, event.name) == ("node4/core", "delta_restored")]
+    late_sites = {event.fields["site"] for event in late_events if event.name == "slot_decided"}
+    assert {event.fields["site"] for event in restored} <= late_sites
 
 
 @pytest.mark.parametrize("seed", SEEDS)

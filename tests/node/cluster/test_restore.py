@@ -474,7 +474,7 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
             first, head = (signed.message for signed in await pool.administrator.list_revisions(1, 2))
 
             async def has_stored_weights() -> bool:
-                return any(pool_path.rglob(f"*{head.weights.digest}*"))
+                return any(path.parent.name != "partial" for path in pool_path.rglob(f"*{head.weights.digest}*"))
 
             await wait_until(has_stored_weights)
             for blob in (first.update, first.weights, head.weights):  # Either of the first two rebuilds the third.
