@@ -9,6 +9,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.blobs.fetching import AbsentFromMajorityError
 from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.ingest import READ_INTERVAL_S, BodyReader
 from tests.deterministic.world import Host, World, poll_until
@@ -93,7 +94,10 @@ class SimulatedBlobStore:
                 return memoryview(data)
         if len(world.list_connected_nodes(self._host.index)) == len(world.nodes):
             raise RefusalError(Reason.NOT_FOUND, f"no node has blob {blob.digest}")
+        is_absent = len(world.list_connected_nodes(self._host.index)) >= world.majority
         await asyncio.sleep(FAILURE_TIMEOUT_S * world.random.random())
+        if is_absent:
+            raise AbsentFromMajorityError(f"a majority lacks blob {blob.digest}")
         raise UnavailableError(f"no reachable node has blob {blob.digest}")
 
     async def get_local_path(self, blob: BlobRef) -> None:

@@ -31,6 +31,10 @@ class MissingPiecesError(UnavailableError):
     """The nodes that answered have too few pieces."""
 
 
+class AbsentFromMajorityError(MissingPiecesError):
+    """A majority has answered, and none of it has a piece. Only a node that has not answered can have one."""
+
+
 async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
     if (data := await _complete_local_shard(peers, blob)) is not None:
@@ -58,7 +62,8 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
         raise CorruptBlobError(f"cannot rebuild the {blob.kind} blob {blob.digest}: its pieces give another hash")
     if len(replies) == len(peers.readable_nodes) and not holders:
         raise RefusalError(Reason.NOT_FOUND, f"no node has the {blob.kind} blob {blob.digest}")
-    raise MissingPiecesError(
+    is_absent = not holders and 2 * len(replies) > len(peers.readable_nodes)
+    raise (AbsentFromMajorityError if is_absent else MissingPiecesError)(
         f"cannot rebuild the {blob.kind} blob {blob.digest}: {len(replies)} of {peers.node_count} nodes answered, "
         f"with {sum(map(len, holders.values()))} pieces"
     )
