@@ -12,6 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
+import h5py
 import numpy as np
 import pytest
 from structlog.testing import capture_logs
@@ -29,6 +30,7 @@ from coframe.datasets import (
 )
 from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.held_out import BatchScope, HeldOutSplit
 from coframe.datasets.listing import draw_listing
 from coframe.datasets.options import SamplingWeights
 from coframe.datasets.reader import EpisodeSubset
@@ -344,3 +346,19 @@ def test_weights_decide_the_share_of_the_buffer(tmp_path, logs_directory, monkey
             frames = source.sample_transitions(source.fill_cache(380, b""), b"").current
             shares.append(np.mean([frame.tobytes() in preferred_frames for frame in frames]))
     assert shares[0] < 0.7 < shares[1]  # A sixth of the episodes, which have 99.5% of the weight.
+
+
+def test_run_of_a_script_that_was_trained_on_is_not_held_out_by_a_batch_with_fewer_runs(tmp_path):
+    write_random_logs(path := tmp_path / "a.hdf5", 240, FRAME_COUNT)
+    with h5py.File(path, "a") as file:
+        for index in range(240):  # 60 scripts of four runs.
+            file[f"data/demo_{index}/actions"][:] = file[f"data/demo_{index - index % 4}/actions"][:]
+    episodes, is_eligible = open_logs(path).episodes, np.ones(240, bool)
+
+    def count_held_out(name, rows, scope):
+        arguments = episodes[rows], episodes.frame_counts[rows], is_eligible[rows], b"", scope
+        return HeldOutSplit(tmp_path / name).assign_episodes(*arguments).is_held_out.sum()
+
+    assert count_held_out("new site", slice(0, None, 4), BatchScope.EVALUATION) > 0
+    assert count_held_out("site", slice(None), BatchScope.TRAINING) == 0
+    assert count_held_out("site", slice(0, None, 4), BatchScope.EVALUATION) == 0

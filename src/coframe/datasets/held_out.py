@@ -48,7 +48,7 @@ class BatchScope(Enum):
 
     ALL = auto()  # Every side is stored.
     EVALUATION = auto()  # The sample that revisions are scored on. Its held-out episodes are stored.
-    TRAINING = auto()  # Any other sample. Nothing is stored.
+    TRAINING = auto()  # Any other sample. Like that, it stores the episodes that are trained on despite their hash.
 
 
 class Assignment(NamedTuple):
@@ -104,12 +104,6 @@ def _replace_scripted_keys(action_keys: EpisodeKeys, content_keys: EpisodeKeys) 
     """Return `action_keys`, but the content key where over `_MAX_ENCODING_COUNT` distinct episodes share one."""
     keys, counts = np.unique(np.unique(np.stack([action_keys, content_keys], 1), axis=0)[:, 0], return_counts=True)
     return np.where(np.isin(action_keys, keys[counts > _MAX_ENCODING_COUNT]), content_keys, action_keys)
-
-
-def _select_by_hash(action_keys: EpisodeKeys, copies: _Copies) -> NDArray[np.bool_]:
-    """Return a tenth of the episodes, by their actions alone. The runs of a repeated script are not among them."""
-    is_unscripted = _replace_scripted_keys(copies.group_keys, ~copies.equal_keys) == copies.group_keys
-    return np.asarray(is_unscripted & (action_keys % np.uint64(EPISODES_PER_HELD_OUT) == 0))
 
 
 def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
@@ -317,11 +311,15 @@ class HeldOutSplit:
             training_actions = contents[np.isin(contents[:, 1], training_keys), 2:]
             is_training_copy = is_training | np.isin(shared_keys, training_actions).any(axis=0)
             is_candidate = is_new & ~np.isin(copies.group_keys, copies.group_keys[is_training_copy])
+            has_held_out_hash = is_new & is_eligible & (action_keys[2] % np.uint64(EPISODES_PER_HELD_OUT) == 0)
             if is_hashed:
-                is_held_out |= is_candidate & is_eligible & _select_by_hash(action_keys[2], copies)
+                is_unscripted = _replace_scripted_keys(copies.group_keys, ~content_keys) == copies.group_keys
+                is_held_out |= has_held_out_hash & is_candidate & is_unscripted
             else:
                 self._hold_out_new(ids, copies, counts, is_eligible, is_candidate, is_held_out)
-            if scope == BatchScope.TRAINING:
+            # Only this batch shows why these are trained on, so another would hold them out unless they are stored.
+            is_exception = has_held_out_hash & ~is_held_out & ~is_training_copy
+            if scope == BatchScope.TRAINING and not is_exception.any():
                 return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
             keys = np.stack(
                 [
@@ -337,8 +335,8 @@ class HeldOutSplit:
                 1,
             )
             is_stored = is_read & ~(is_held_out & is_new & is_provisional)
-            if scope == BatchScope.EVALUATION:
-                is_stored &= is_held_out
+            if scope != BatchScope.ALL:
+                is_stored &= is_exception | (is_held_out & (scope == BatchScope.EVALUATION))
                 contents = contents[~np.isin(contents[:, 0], read_version_keys[is_read & ~is_stored])]
                 matches, owners = matches[is_stored[owners]], owners[is_stored[owners]]
                 is_continued[:] = False
