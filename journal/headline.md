@@ -8,6 +8,7 @@ One machine cannot answer this. 400 sites of 500 steps need 36,000 core-seconds 
 would compete for 32 cores, where the nodes alone should have 40. A scaled-down run has a ninth of the bytes, so it cannot saturate the links, which is what the loss of a region is expected to do.
 
 The faults are first run with 40 steps, which needs a fifth of the machines. Only the headline itself uses 500.
+One more question needs these machines, since killing a process keeps the page cache: does every receipt survive when all five nodes lose their unsynced writes at peak upload?
 
 ## Method
 
@@ -18,6 +19,49 @@ A third of the sites is in each region. `monitor_node.py` applies the faults aft
 - A link's queue holds about 50 ms, and each busy machine gets an equal share of the link, whatever its number of connections.
 - The machines vary. One node of the 40-step runs lost up to 5 of its 8 cores to other tenants.
 
+## The answer
+
+**The schedule held. The goal of 12 s was met in one round of three, and the run with 500 steps was not repeated after the fix.** It used 135 client machines, and region a was lost in every round.
+Unless a row says otherwise, every run below had a clean checker and a matching replay.
+
+| Round | Region a | Closed | Accepted | `overhead_s` | `round_s` | Between regions, GB |
+|---|---|---|---|---|---|---|
+| 1 | Paused | At the deadline | 397 | 18.2 | 115 | 4.85 |
+| 2 | Killed | At the deadline | 397 | 18.5 | 122 | 5.04 |
+| 3 | Paused | At the last receipt | 400 | 8.2 | 98 | 5.13 |
+
+The rounds opened 181.4 and 181.6 s apart, and receipts resumed within 2.8 s of each loss. The three `late` sites shared an overloaded client machine, and finished about 30 s after the deadline.
+The roofline (`benchmarks/rounds/loss_roofline.py`) is 4.1 s if the last site has the median link, and 10.9 s for the slowest, with 2.9 GB. The result depends on that site too: one with 3 Mbit/s needed 9.3 s for its audit, which would give about 15 s.
+
+**Ten seconds of rounds 1 and 2 were a defect.** An API worker's report had a dict with integer keys for its measured link rates, which the canonical encoder refuses. The task that sent it discarded the exception.
+So each report after a transfer to a distant node was lost, the core worker took the silence for a stall, and about 29 s of false stall extended the round by its whole allowance.
+No test had seen it: the test double did not encode its reports, and the stall only shows when a round reaches its deadline. In addition, the publication read the closed slots through etcd's leader, and now reads the local member.
+
+After both changes, with 40 steps and one site that is never in time:
+
+| Region a | Accepted | `overhead_s` | From the deadline to the commit, s |
+|---|---|---|---|
+| Killed at the peak | 399 | 5.9 | 1.5 |
+| Paused at the peak, and resumed 1.2 s before the deadline | 399 | 14.7 | 11 |
+
+The second round still got the whole allowance. Its returning nodes served sites for 14 s without a quorum, which is a stall by the rules, but we did not confirm that cause.
+
+### The other faults
+
+These are single rounds of 400 sites with 40 steps, which upload together and close at the last receipt. The roofline is 2.8 to 8.5 s when healthy, and 4.0 to 9.5 s without region a.
+
+| Fault | `overhead_s` | `round_s` | Between regions, GB |
+|---|---|---|---|
+| None (run 1, not replayed) | 8.6 | 48 | 4.2 |
+| Region a is lost at the peak | 13.2, 13.5, 11.8 | 66, 65, 75 | 4.6, 4.6, 4.9 |
+| It is lost at the close | 11.5, 14.6 | 52, 60 | 4.5, 4.3 |
+| It is cut off, but reaches its sites | 13.4 | 73 | 4.4 |
+| Region b returns with empty disks | 10.8 | 53 | 4.7 |
+| The next round, during the repair | 11.1 | 53 | 5.7 |
+| 1,000 sites of 8 steps, 900 s, region a lost at the peak | 57 | 160 | 10.4 |
+
+Every delta was accepted. With 1,000 sites the standby fell behind: other tenants took about 4.5 of its 8 cores. With 18 sites on one machine, a killed region made a round 13.2 s instead of 5.9, of which the election and the links need about 9.
+
 ## Bottlenecks, in the order found
 
 These runs have 40 steps, so a payload has 4.9 MB and the last answer 2.1 MB. Region a is paused or killed at the peak. Each cell is one round, and several changes share a run, so a change's own gain is the stage that it touches.
@@ -26,8 +70,8 @@ These runs have 40 steps, so a payload has 4.9 MB and the last answer 2.1 MB. Re
 |---|---|---|---|---|---|
 | 1. At the start (not replayed) | 17.5 | 9.5 | 8.0 | 79 | 7.2 |
 | 2. A pacing limit, local reads and etcd's leader in region b (not replayed) | 13.3, 15.6 | 5.1, 8.8 | 8.2, 6.7 | 73, 69 | 3.0, 1.9 |
-| 3. The limit only between nodes, two evaluation queues, and [fewer round trips](delta-round-trips.md) | 13.2, 13.5 | 5.3, 8.3 | 7.9, 5.3 | 64, 63 | 1.5, 1.4 |
-| 4. Waiting uploads move, and three connections to each peer | 11.8 | 6.1 | 5.7 | 73 | 5.5 |
+| 3. The limit only between nodes, two evaluation queues, and [fewer round trips](delta-round-trips.md) | 13.2, 13.5 | 5.3, 8.3 | 7.9, 5.3 | 66, 65 | 1.5, 1.4 |
+| 4. Waiting uploads move, and three connections to each peer | 11.8 | 6.1 | 5.7 | 75 | 5.5 |
 
 | Finding | Evidence | Change | Its own effect |
 |---|---|---|---|
@@ -36,7 +80,7 @@ These runs have 40 steps, so a payload has 4.9 MB and the last answer 2.1 MB. Re
 | etcd's leader stayed in the remote region | Each of the publisher's writes took 0.5 s | The factor for a move is 1.1 instead of 1.5 | The commit takes 0.27 s. One move under saturation stopped writes for about 3 s. |
 | The standby evaluated nothing for 35 s | All its tasks waited for earlier payloads, while 300 later ones were on its disk. It then needed 4.7 cores for 12 s. | Deltas from before the takeover have their own queue | It evaluates throughout, at 2 cores |
 | Region c's payloads crossed the bottleneck twice | 82 had queued in region b before the loss, and stayed | A waiting upload moves to a nearer node that begins to check | None alone: the standby had few verdicts, so it sent 50 of them back |
-| The same | | Only a far shorter queue draws sites to a distant region | See the headline |
+| The same | | Only a far shorter queue draws sites to a distant region | The standby took 71 to 93 receipts instead of 32 to 57 |
 | One connection carried the imported sum | 5.9 s for 42 MB, at Linux's 4 MB send buffer | Six parts | 3.0 and 3.1 s. About 1.3 s of that builds the export. |
 | The last checksum lacked up to 15 deltas | 2.8 s to fetch them after the import | Near the close, one new delta causes a poll | Only in the simulation: 11 payloads, then at most 1 |
 | The standby imported 41 MB for 6 deltas | It held the sum for 35 s | No import below 8 deltas | |
@@ -46,7 +90,7 @@ These runs have 40 steps, so a payload has 4.9 MB and the last answer 2.1 MB. Re
 
 - **The first pacing limit also covered the sites' sockets, and took its rate from the bytes of one interval.** A socket that had been idle got the minimum and kept it: single uploads took 27 s, and the last downloads 1.3 s longer.
 - We expected the import of the sum to matter at peak upload. It covered 6 to 30 deltas of 160, because the sums lag the receipts by 3 to 4 s in a burst. Polling faster would gain about 12 deltas, and pause the additions twice as often.
-- We expected the publication to dominate. After the changes it takes 1.1 s. The last site's own audit and the downloads take 9 to 12.
+- We expected the publication to dominate. After the changes it takes 1.1 s in a round that closes early. The last site's own audit and the downloads take 9 to 12.
 - In a healthy round, a backlog of a few seconds sent 1.2 GB of hedged evaluations to region c, for no gain. Hedging now waits for the close.
 
 ## Not built

@@ -59,8 +59,8 @@ def compute_roofline(workload: Workload, lost_region: str | None, arguments: arg
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workload", type=Path, help="a workload with [[link]]")
-    parser.add_argument("--payload-bytes", type=int, default=5_800_000, help="the defaults are `full` at 500 steps")
-    parser.add_argument("--answer-bytes", type=int, default=1_600_000)
+    parser.add_argument("--payload-bytes", type=int, default=4_700_000, help="the defaults are `full` at 500 steps")
+    parser.add_argument("--answer-bytes", type=int, default=2_600_000)
     parser.add_argument("--update-bytes", type=int, default=5_500_000)
     parser.add_argument("--node-mbit-s", type=float, default=2500)
     parsed = parser.parse_args()
