@@ -134,7 +134,7 @@ async def test_the_probe_timeout_grows_with_the_election_timeout_and_the_round_t
         round_trip_s=round_trip_s,
         poll_nodes=AsyncMock(return_value=[None] * 3),
     )
-    monkeypatch.setattr(member_module, "asyncio", SimpleNamespace(sleep=AsyncMock(side_effect=InterruptedError)))
+    monkeypatch.setattr(member_module, "wait_for_tick", AsyncMock(side_effect=InterruptedError))
     monkeypatch.setattr(member_module, "fetch_voter_view", AsyncMock(side_effect=UnavailableError("no leader")))
     with pytest.raises(InterruptedError):  # After the first probe.
         await EtcdMember(state, SimpleNamespace(call_once=call_once), lambda: None)._monitor_member()

@@ -68,7 +68,7 @@ class BlobStore:
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
         self.unreadable_blobs = UnreadableBlobs(directory)
-        self.archive_reader = SharedReader(self.archive.read_blob, ARCHIVE_READ_COUNT) if self.archive else None
+        self.archive_reader = SharedReader(self._read_archived_blob, ARCHIVE_READ_COUNT) if self.archive else None
         self.rebuilder: BlobRebuilder | None = None
         self._derived_reader = SharedReader(self._rebuild_blob, 1)  # Each takes a core, and the blob's size in memory.
         self._network = network
@@ -265,6 +265,9 @@ class BlobStore:
         if blob.round_number and error.reason is Reason.NOT_FOUND:
             raise AbsentRoundBlobError(error.reason, error.message) from error
         raise error
+
+    async def _read_archived_blob(self, blob: BlobRef) -> memoryview | None:
+        return None if self.archive is None else await self.archive.read_blob(blob)
 
     async def _rebuild_blob(self, blob: BlobRef) -> memoryview | None:
         return None if self.rebuilder is None else await self.rebuilder.rebuild_blob(blob)
