@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from blake3 import blake3
 
 from .formats import (
+    Json,
     apply_chunked_update,
     apply_update,
     derive_challenge_seed,
@@ -98,10 +99,24 @@ def check_saved_bytes(record: Record) -> Iterator[str]:
 
 def check_redundancy(record: Record) -> Iterator[str]:
     """The intact pieces on every majority of the disks are enough to rebuild every blob."""
+    revisions = [signed["message"] for signed in record.revisions]
+    publishers = {(revision["round_number"], revision["weights"]["digest"]): revision for revision in revisions}
+
+    def is_recoverable(blob: Json) -> bool:
+        """Weights need no copy if they are no snapshot, as docs/formats/storage-rules.md defines it."""
+        if is_recoverable_after_minority_loss(blob, record.piece_inventories):
+            return True
+        revision = publishers.get((blob["round_number"], blob["digest"]))
+        if not revision or not revision["update"] or revision["version"] < 5:
+            return False
+        base = revisions[revision["base_revision"]]
+        is_snapshot = base["number"] < revision["number"] // 32 * 32 or base["weights"]["size"] != blob["size"]
+        return not is_snapshot and is_recoverable(revision["update"]) and is_recoverable(base["weights"])
+
     if record.piece_inventories:
         for number in record.reports:
             for blob in record.list_round_blobs(number):
-                if not is_recoverable_after_minority_loss(blob, record.piece_inventories):
+                if not is_recoverable(blob):
                     yield f"round {number}: the loss of some minority would lose {blob}"
 
 
