@@ -175,3 +175,18 @@ The same reader checked the rebuilt weights, the deferred pin, the local reads, 
 - `test_large_logs.py::test_copies_of_a_named_episode...`: in sampled logs, a copy of an episode that `held_out` names was trained on, which 0.4.0 prevented. Each batch now gets the keys of the evaluation batch's named episodes.
 
 Read, but not reproduced: in sampled logs, nothing stores a training side. So an episode that was trained on as one of over three runs of a script in its batch can be held out by a later evaluation batch that has fewer runs.
+
+## After the feature freeze: from `54adee94` to `941e9d58`
+
+**This reading is a model's too,** one that did not write `941e9d58`, `d08e7acd` or `406cddfc`. Two fault tests failed because the nodes delete weights that a snapshot and updates replace, and `941e9d58` exempted such weights from their checks.
+Both checks then ran on a mock chain of 34 revisions, with one blob missing at a time. Both still report a lost update, the genesis and the snapshot at revision 32. **But as of that commit, both exempt more than the storage rules allow:**
+
+| Missing weights | `promise_check`: `check_redundancy` | The testbed's wait for repair |
+|---|---|---|
+| The head's | **Not reported** | Reported only until the next publication, and the new head is not checked |
+| The best revision's | **Not reported** | **Not reported** |
+| The first snapshot after a growth | Reported | **Not reported:** it compares the size with the converted base, not with the base revision |
+
+In each case the checks still require blobs that rebuild those weights, so they miss a failed repair and no loss. The other changes to existing tests are as strict as before, or stricter.
+`test_slow_founder.py` mocks `wait_for_tick` instead of `sleep`, with the same assertion. The simulator's blob store raises a subclass of its former error if a majority lacks a blob, as the real store does.
+The proxy of `test_store_logs.py` counts a body before it sends it.
