@@ -42,9 +42,11 @@ After both changes, with 40 steps and one site that is never in time:
 | Region a | Accepted | `overhead_s` | From the deadline to the commit, s |
 |---|---|---|---|
 | Killed at the peak | 399 | 5.9 | 1.5 |
+| Paused at the peak | 399 | 8.1 | 3.9 |
 | Paused at the peak, and resumed 1.2 s before the deadline | 399 | 14.7 | 11 |
 
-The second round still got the whole allowance. Its returning nodes served sites for 14 s without a quorum, which is a stall by the rules, but we did not confirm that cause.
+In the first two, the first site learned of the outcome 2.5 s after the commit, as before: the local read did not remove that wait, and its cause is unknown.
+The third round still got the whole allowance. Its returning nodes served sites for 14 s without a quorum, which is a stall by the rules, but we did not confirm that cause.
 
 ### The other faults
 
@@ -61,6 +63,8 @@ These are single rounds of 400 sites with 40 steps, which upload together and cl
 | 1,000 sites of 8 steps, 900 s, region a lost at the peak | 57 | 160 | 10.4 |
 
 Every delta was accepted. With 1,000 sites the standby fell behind: other tenants took about 4.5 of its 8 cores. With 18 sites on one machine, a killed region made a round 13.2 s instead of 5.9, of which the election and the links need about 9.
+
+All five nodes also lost power and their unsynced writes after 45 receipts of a round, and restarted at once. Receipts resumed after 30 s, no receipt was lost, and all 399 deltas were accepted (`overhead_s` 31).
 
 ## Bottlenecks, in the order found
 
