@@ -190,3 +190,5 @@ Both checks then ran on a mock chain of 34 revisions, with one blob missing at a
 In each case the checks still require blobs that rebuild those weights, so they miss a failed repair and no loss. The other changes to existing tests are as strict as before, or stricter.
 `test_slow_founder.py` mocks `wait_for_tick` instead of `sleep`, with the same assertion. The simulator's blob store raises a subclass of its former error if a majority lacks a blob, as the real store does.
 The proxy of `test_store_logs.py` counts a body before it sends it.
+
+Both checks now also require the current head's and the best revision's weights, and decide on a snapshot from the round's record. That reader wrote the change, and with it the mock reports every case above.

@@ -114,6 +114,10 @@ def check_redundancy(record: Record) -> Iterator[str]:
         return not is_snapshot and is_recoverable(revision["update"]) and is_recoverable(base["weights"])
 
     if record.piece_inventories:
+        best_revision = record.reports[max(record.reports)]["best_revision"] if record.reports else 0
+        for revision in revisions[-1], revisions[best_revision]:  # The next round uses these, so they must be stored.
+            if not is_recoverable_after_minority_loss(revision["weights"], record.piece_inventories):
+                yield f"the loss of some minority would lose the weights of revision {revision['number']}"
         for number in record.reports:
             for blob in record.list_round_blobs(number):
                 if not is_recoverable(blob):

@@ -14,7 +14,7 @@ import psutil
 from coframe.admin.local_cluster import list_group_processes
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.snapshots import is_snapshot
+from coframe.protocol.snapshots import will_be_snapshot
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import InjectedFault
 from coframe.testbed.barrier import BarrierServer
@@ -271,10 +271,20 @@ class FaultInjector:
         if storage.archive_url or storage.retention_round_count:
             # From outside, an evicted blob looks like a lost one, so ask the nodes.
             return [*corrupt_paths, *list_repairing_directories(self._pool.nodes, ended_at_ms)]
-        # The updates and the snapshots replace the other weights, except those of the head.
-        published = [(item.revision, item.record.base_weights) for item in self._pool.ended_reports if item.revision]
-        replaced = {revision.weights for revision, base in published[:-1] if not is_snapshot(revision, base)}
-        return [*corrupt_paths, *list_unrepaired_blobs(self._pool.nodes, blobs - replaced)]
+        # The updates and the snapshots replace the other weights, except the current head and best weights.
+        reports = list(self._pool.ended_reports)
+        published = [(item.revision, item.record.base_weights) for item in reports if item.revision]
+        replaced = {
+            revision.weights
+            for revision, base in published
+            if not will_be_snapshot(revision.number, revision.round_number, revision.base_revision, base)
+        }
+        used = {
+            revision.weights
+            for revision, _ in published
+            if revision.number in (published[-1][0].number, reports[-1].best_revision)
+        }
+        return [*corrupt_paths, *list_unrepaired_blobs(self._pool.nodes, (blobs - replaced) | used)]
 
     def _get_snapshot_directory(self, index: int, node_index: int) -> Path:
         return self._pool.directory / f"snapshot-{index}-{node_index}"
