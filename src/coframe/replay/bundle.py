@@ -204,7 +204,8 @@ def _map_verified_file(path: Path, blob: BlobRef) -> Bytes:
 def _index_files_by_digest(directories: Sequence[Path]) -> dict[str, list[Path]]:
     paths: dict[str, list[Path]] = {}
     for directory in directories:
-        for path in directory.rglob("*"):
+        # Unlike rglob, walk skips a directory that a running node deletes meanwhile.
+        for path in (Path(parent, name) for parent, _, names in os.walk(directory) for name in names):
             for part in path.name.replace("-", ".").split("."):
                 if len(part) == 64:
                     paths.setdefault(part, []).append(path)
