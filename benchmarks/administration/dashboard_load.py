@@ -24,13 +24,14 @@ from coframe.protocol.rounds import Refusal, RoundResult, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.clock import get_unix_time_ms
 from tests.administration.browser import log_in, open_browser
-from tests.administration.live_pool import LivePool, create_definition, start_pool
 from tests.administration.synthetic_reports import build_report, build_verdict
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import create_definition
 
 REPEAT_COUNT = 5
 
 
-async def write_history(pool: LivePool, members: list[Member], round_count: int) -> None:
+async def write_history(pool: BlockingPool, members: list[Member], round_count: int) -> None:
     generator, refused = random.Random(1), Verdict(Refusal(Reason.AUDIT_FAILED, "a synthetic refusal"))
     async with open_runtime(pool.directory / "pool" / "node-0") as runtime:
         head = runtime.genesis
@@ -61,7 +62,7 @@ async def write_history(pool: LivePool, members: list[Member], round_count: int)
         await runtime.metadata.transact(expected, {STATE_KEY: encode_message(state)})
 
 
-def measure_pages(pool: LivePool, site_count: int, round_count: int) -> None:
+def measure_pages(pool: BlockingPool, site_count: int, round_count: int) -> None:
     members = [Member(f"site-{index:05}", public_key=SigningKey.generate().public_key) for index in range(site_count)]
     pool.call_api(lambda client: client.put_members(members))
     pool.run_coroutine(write_history(pool, members, round_count))

@@ -27,8 +27,8 @@ from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.storage.blobs import StorageOptions
 from coframe.storage.blobs.maintenance import MAX_REPORT_FRACTION
 from coframe.storage.blobs.space import measure_directory_size
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 NODE_COUNT = 3
 SITE_NAMES = "abc"
@@ -56,7 +56,7 @@ async def run_command(*arguments: object) -> None:
 
 
 async def run_pool(directory: Path, round_count: int) -> None:
-    async with TrainingPool(directory / "pool", NODE_COUNT, len(SITE_NAMES)) as pool, asyncio.TaskGroup() as tasks:
+    async with PoolFixture(directory / "pool", NODE_COUNT, len(SITE_NAMES)) as pool, asyncio.TaskGroup() as tasks:
         cluster, admin_directory = LocalCluster(pool.directory), pool.directory / "admin"
         nodes = [cluster.get_node_directory(index) for index in range(NODE_COUNT)]
         async with cluster:

@@ -15,8 +15,9 @@ import typer
 from coframe.cli.logging_setup import configure_logging
 from coframe.node.etcd.steps import FoundingStep, RejoinStep, ResizingStep
 from coframe.replay.verification import replay_pool
-from tests.node.cluster.fault_scenarios import DiskFault, FaultyCluster, ResizingPool, lose_disks_during_restart
-from tests.node.cluster.training_pool import TrainingPool
+from tests.node.cluster.fault_scenarios import ResizingPool, lose_disks_during_restart
+from tests.support.clusters import DiskFault, FaultyCluster
+from tests.support.pool import PoolFixture
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 app.callback()(lambda: configure_logging())
@@ -33,7 +34,7 @@ def sweep_restarts(directory: Path, node_count: int = 3, step: str = "") -> None
 
     async def run_sweep() -> None:
         path, cases = directory / "pool", list(product(steps, (DiskFault.WIPE, DiskFault.ROLLBACK), (False, True)))
-        async with TrainingPool(path, node_count, quorum=2) as pool, FaultyCluster(path) as cluster:
+        async with PoolFixture(path, node_count, quorum=2) as pool, FaultyCluster(path) as cluster:
             await pool.enroll_sites("a", "b")
             for round_number, case in enumerate(cases, 1):
                 write_count, recovery_s = await lose_disks_during_restart(pool, cluster, round_number, *case)
@@ -63,7 +64,7 @@ def sweep_resizing(
 
     async def run_case(crash_point: ResizingStep | FoundingStep | RejoinStep | None) -> None:
         path, durations_s = directory / "pool", []
-        async with TrainingPool(path, first_count, quorum=2) as pool, FaultyCluster(path) as cluster:
+        async with PoolFixture(path, first_count, quorum=2) as pool, FaultyCluster(path) as cluster:
             await pool.enroll_sites("a", "b")
             resizing = ResizingPool(pool, cluster)
             await resizing.run_round()

@@ -18,9 +18,10 @@ from coframe.admin.pool_directory import create_pool
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.logging_setup import configure_logging
 from coframe.node.settings import read_settings_file
-from tests.node.cluster.fault_scenarios import FaultyCluster, ResizingPool
-from tests.node.cluster.metadata_cluster import build_untrained_definition
-from tests.node.cluster.training_pool import TrainingPool
+from tests.node.cluster.fault_scenarios import ResizingPool
+from tests.support.clusters import FaultyCluster
+from tests.support.definitions import build_untrained_definition
+from tests.support.pool import PoolFixture
 
 START_DURATION_S = 5.0  # Long enough for the node to rejoin, and so to do any harm.
 ROUND_TIMEOUT_S = 60.0
@@ -89,7 +90,7 @@ def list_mistakes(node_path: Path, foreign_path: Path) -> Iterator[tuple[str, Mi
 async def sweep_mistakes(directory: Path, selection: str) -> None:
     path = directory / "pool"
     create_pool(directory / "foreign", build_untrained_definition(), 3)
-    async with TrainingPool(path, 3, quorum=1) as pool, FaultyCluster(path) as cluster:
+    async with PoolFixture(path, 3, quorum=1) as pool, FaultyCluster(path) as cluster:
         await pool.enroll_sites("a")
         rounds = ResizingPool(pool, cluster)
         for name, mistake in list_mistakes(path / "node-0", directory / "foreign" / "node-0"):

@@ -13,16 +13,14 @@ from coframe.replay.bundle import Bundle
 from coframe.replay.pool_history import PoolHistory
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.verification import ReplaySummary, replay_history
-from tests.administration.live_pool import (
-    LivePool,
-)
 from tests.node.node_keys import load_node_keys
+from tests.support.blocking_pool import BlockingPool
 
 
 class Forgery:
     """A coordinator that holds the pool's key and signs an altered report for one round."""
 
-    def __init__(self, pool: LivePool, round_number: int) -> None:
+    def __init__(self, pool: BlockingPool, round_number: int) -> None:
         self.key = load_node_keys(pool.directory / "pool/node-0").signer
         self.bundle = Bundle(pool.directory / "bundle")
         self.result = self.bundle.results[round_number - 1].message

@@ -20,8 +20,9 @@ from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.rounds import Commitment, hash_round_secret
 from coframe.protocol.signatures import SigningKey
-from tests.administration.live_pool import LivePool, create_definition, start_pool
 from tests.node.node_keys import load_node_keys, read_signing_seed
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import create_definition
 
 pytestmark = pytest.mark.xdist_group("access")
 
@@ -99,13 +100,13 @@ UNAUTHENTICATED_CALLERS = ["unknown key", "revoked site", "revoked administrator
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     with start_pool(tmp_path_factory.mktemp("access"), create_definition(local_steps=20, quorum=2), 3) as pool:
         yield pool
 
 
 @pytest.fixture(scope="module")
-def keys(pool: LivePool) -> dict[str, SigningKey]:
+def keys(pool: BlockingPool) -> dict[str, SigningKey]:
     """The keys by caller. Round 1 is open."""
     names = ["site", "other site", "auditor", "viewer", *UNAUTHENTICATED_CALLERS[1:]]
     directories = {name: pool.add_member(name, "--role", name.split()[-1]) for name in names}
@@ -116,7 +117,7 @@ def keys(pool: LivePool) -> dict[str, SigningKey]:
     return keys | {"administrator": pool.credentials.key, "unknown key": SigningKey.generate()}
 
 
-def send_signed(pool: LivePool, key: SigningKey, method: str, target: str, body: bytes = b"") -> tuple[int, str]:
+def send_signed(pool: BlockingPool, key: SigningKey, method: str, target: str, body: bytes = b"") -> tuple[int, str]:
     claim = RequestClaim(pool.credentials.identity.pool_id, method, target, hash_bytes(body))
     return pool.send_request(method, target, build_authorization(key, claim), body)
 
@@ -126,7 +127,7 @@ def test_table_lists_every_signed_endpoint() -> None:
 
 
 @pytest.mark.parametrize(("method", "path"), SIGNED_ENDPOINTS)
-def test_signed_endpoint(pool: LivePool, keys: dict[str, SigningKey], method: str, path: str) -> None:
+def test_signed_endpoint(pool: BlockingPool, keys: dict[str, SigningKey], method: str, path: str) -> None:
     config = pool.call_api(lambda client: client.get_settings()).config
     round_number = 0 if "blobs" in path else 9 if "abort" in path else 1
     target = path.format(
@@ -148,7 +149,7 @@ def test_signed_endpoint(pool: LivePool, keys: dict[str, SigningKey], method: st
 
 
 @pytest.mark.parametrize("target", TOKEN_TARGETS)
-def test_token_endpoint(pool: LivePool, keys: dict[str, SigningKey], target: str) -> None:
+def test_token_endpoint(pool: BlockingPool, keys: dict[str, SigningKey], target: str) -> None:
     statuses = {"none": pool.send_request("GET", target)[0]}
     for name in (*MEMBERS, *UNAUTHENTICATED_CALLERS):
         token = create_read_token(keys[name], pool.credentials.identity.pool_id, int(time.time()) + 600)
@@ -159,7 +160,7 @@ def test_token_endpoint(pool: LivePool, keys: dict[str, SigningKey], target: str
     )
 
 
-def test_only_health_checks_answer_without_credentials(pool: LivePool, keys: dict[str, SigningKey]) -> None:
+def test_only_health_checks_answer_without_credentials(pool: BlockingPool, keys: dict[str, SigningKey]) -> None:
     assert pool.send_request("GET", "/health") == (200, "alive\n")
     assert pool.send_request("GET", "/ready") == (200, "ready\n")
     assert pool.send_request("POST", "/v1/join", None, b"{}")[0] == 401
@@ -167,7 +168,7 @@ def test_only_health_checks_answer_without_credentials(pool: LivePool, keys: dic
         assert send_signed(pool, key, "POST", "/v1/join", encode_message({"token": "0" * 64}))[0] == 401
 
 
-def test_site_cannot_write_as_another(pool: LivePool, keys: dict[str, SigningKey]) -> None:
+def test_site_cannot_write_as_another(pool: BlockingPool, keys: dict[str, SigningKey]) -> None:
     record = pool.call_api(lambda client: client.get_round()).record.message
     size = get_payload_size(pool.definition.config.model, pool.definition.config.recipe)
     commitment = Commitment(1, hash_message(record), 0, "other site", "1" * 64, size, "2" * 64)
@@ -183,7 +184,7 @@ def test_site_cannot_write_as_another(pool: LivePool, keys: dict[str, SigningKey
     assert (status, json.loads(text)["upload_offset"], json.loads(text)["receipt"]) == (200, 0, None)
 
 
-def test_open_round_does_not_reveal_its_secret(pool: LivePool, keys: dict[str, SigningKey]) -> None:
+def test_open_round_does_not_reveal_its_secret(pool: BlockingPool, keys: dict[str, SigningKey]) -> None:
     secret_hash = pool.call_api(lambda client: client.get_round()).record.message.secret_hash
     token = create_read_token(keys["administrator"], pool.credentials.identity.pool_id, int(time.time()) + 600)
     texts = [pool.send_request("GET", target, f"Bearer {token}")[1] for target in TOKEN_TARGETS]
@@ -203,14 +204,14 @@ def test_open_round_does_not_reveal_its_secret(pool: LivePool, keys: dict[str, S
     }
 
 
-def test_private_files_are_owner_only(pool: LivePool, keys: dict[str, SigningKey]) -> None:
+def test_private_files_are_owner_only(pool: BlockingPool, keys: dict[str, SigningKey]) -> None:
     patterns = ("**/credentials.json", "invitations/*", "pool/authority/*", "pool/node-*/keys/*")
     for pattern in patterns:
         assert {path.stat().st_mode & 0o077 for path in pool.directory.glob(pattern)} == {0}, pattern
 
 
 @pytest.mark.parametrize("port_name", ["peer_port", "control_port", "supervisor_port", "etcd_peer_port"])
-def test_internal_port_needs_a_node_certificate(pool: LivePool, port_name: str) -> None:
+def test_internal_port_needs_a_node_certificate(pool: BlockingPool, port_name: str) -> None:
     node_directory = pool.directory / "pool/node-0"
     port = getattr(load_settings(node_directory).address, port_name)
 

@@ -24,10 +24,12 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.readers import load_reader_history
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, read_history
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 from tests.administration.test_delta_access import is_readable
 from tests.administration.test_organizations import FULL_WEIGHT_GATES, run_round_without
-from tests.node.api_pool import expect_refusal
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition
+from tests.support.submissions import expect_refusal
 
 pytestmark = pytest.mark.slow
 
@@ -35,29 +37,29 @@ SITES = ["site-north", "site-south"]
 
 
 @pytest.fixture
-def pool(tmp_path: Path) -> Iterator[LivePool]:
+def pool(tmp_path: Path) -> Iterator[BlockingPool]:
     with start_pool(tmp_path, create_definition(20, 1)) as pool:
         pool.run_command("configure", *FULL_WEIGHT_GATES)
         yield pool
 
 
-def list_events(pool: LivePool, *options: str) -> list[tuple[str, str, str | int | None]]:
+def list_events(pool: BlockingPool, *options: str) -> list[tuple[str, str, str | int | None]]:
     events = pool.run_json_command("events", *options)
     return [(event["actor"], event["kind"], event["member"] or event["round_number"]) for event in events]
 
 
-def enroll_member(pool: LivePool, caller: Path, name: str, *options: str) -> None:
+def enroll_member(pool: BlockingPool, caller: Path, name: str, *options: str) -> None:
     output = "--output-directory", pool.directory / name
     pool.run_command("enroll", name, *output, *options, member_directory=caller)
 
 
-def join_member(pool: LivePool, name: str) -> Path:
+def join_member(pool: BlockingPool, name: str) -> Path:
     (invitation,) = (pool.directory / name).glob("[!.]*.json")
     invoke_command("site", "join", invitation, "-d", directory := pool.directory / f"{name}-credentials")
     return directory
 
 
-def poll_readers(pool: LivePool, directory: Path, change_count: int) -> None:
+def poll_readers(pool: BlockingPool, directory: Path, change_count: int) -> None:
     """Run the daemon's poller until the site has stored ``change_count`` changes."""
 
     async def run_poller() -> None:
@@ -71,7 +73,7 @@ def poll_readers(pool: LivePool, directory: Path, change_count: int) -> None:
     pool.run_coroutine(run_poller())
 
 
-def test_auditor_that_is_enrolled_used_and_revoked_shows_in_the_events_and_at_the_site(pool: LivePool) -> None:
+def test_auditor_that_is_enrolled_used_and_revoked_shows_in_the_events_and_at_the_site(pool: BlockingPool) -> None:
     site_directory, second = pool.add_site(SITES[0]), pool.add_member("ops2", "--role", "administrator")
     reports = [pool.run_round(), pool.run_round()]
     enroll_member(pool, second, "rival", "--role", "auditor")
@@ -96,7 +98,7 @@ def test_auditor_that_is_enrolled_used_and_revoked_shows_in_the_events_and_at_th
         pool.run_command("events", member_directory=site_directory)
 
 
-def test_only_a_read_of_another_sites_delta_is_an_event_under_any_kind(pool: LivePool) -> None:
+def test_only_a_read_of_another_sites_delta_is_an_event_under_any_kind(pool: BlockingPool) -> None:
     site_directory = pool.add_site(SITES[0])
     payloads = [pool.run_round().submissions[0].payload for _ in range(2)]
     assert is_readable(pool, site_directory, payloads[0])
@@ -110,7 +112,7 @@ def test_only_a_read_of_another_sites_delta_is_an_event_under_any_kind(pool: Liv
     assert ("admin", "deltas_read", 1) in list_events(pool)
 
 
-def test_events_survive_a_restore(pool: LivePool) -> None:
+def test_events_survive_a_restore(pool: BlockingPool) -> None:
     pool.add_member("first", "--role", "auditor")
     pool.run_command("backup", pool.directory / "backup")
     pool.run_command("revoke", "first")
@@ -119,7 +121,7 @@ def test_events_survive_a_restore(pool: LivePool) -> None:
     pool.run_coroutine(pool.cluster.stop())
     directories = pool.directory / "backup", pool.directory / "pool", "--output-directory", pool.directory / "restored"
     invoke_command("pool", "restore", *directories)
-    pool.run_coroutine(pool.stack.enter_async_context(LocalCluster(pool.directory / "restored")))
+    pool.run_coroutine(pool.fixture.enter_async_context(LocalCluster(pool.directory / "restored")))
     pool.admin_directory = pool.directory / "restored" / "admin"
     pool.run_command("reconcile", "--wait-s=300")
     assert [event for event in pool.run_json_command("events") if event["kind"] != "keys_changed"] == [
@@ -127,7 +129,7 @@ def test_events_survive_a_restore(pool: LivePool) -> None:
     ]
 
 
-def apply_readers(pool: LivePool, *names: str) -> str:
+def apply_readers(pool: BlockingPool, *names: str) -> str:
     site = pool.sites[SITES[0]]
     (site.store.directory / "site.toml").write_text(f"[disclosure]\nreaders = {json.dumps(names)}\n")
     output = invoke_command("site", "apply", "-d", site.store.directory)
@@ -136,7 +138,7 @@ def apply_readers(pool: LivePool, *names: str) -> str:
     return output
 
 
-def run_declined_round(pool: LivePool, expected_message: str) -> None:
+def run_declined_round(pool: BlockingPool, expected_message: str) -> None:
     """The round waits for the declining site until the administrator aborts it."""
     site = pool.sites[SITES[0]]
 
@@ -152,7 +154,7 @@ def run_declined_round(pool: LivePool, expected_message: str) -> None:
     assert read_history(site.store.directory).entries[-1].error_code == DISCLOSURE_LIMIT_CODE
 
 
-def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(pool: LivePool) -> None:
+def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(pool: BlockingPool) -> None:
     directory, _ = [pool.add_site(name) for name in SITES]
     unlisted = pool.run_round()
     apply_readers(pool, "admin")
@@ -183,13 +185,13 @@ def test_site_declines_an_unlisted_reader_which_never_gets_its_earlier_deltas(po
     assert not is_readable(pool, impostor, listed.submissions[0].payload)
 
 
-def propose_change(pool: LivePool, *arguments: object) -> str:
+def propose_change(pool: BlockingPool, *arguments: object) -> str:
     with expect_refusal(Reason.APPROVAL_REQUIRED, "coframe pool approve [0-9a-f]{16}"):
         pool.run_command(*arguments)
     return pool.run_json_command("approve")[-1]["id"]
 
 
-def test_second_administrator_approves_a_reader_a_looser_gate_and_the_end_of_approvals(pool: LivePool) -> None:
+def test_second_administrator_approves_a_reader_a_looser_gate_and_the_end_of_approvals(pool: BlockingPool) -> None:
     with expect_refusal(Reason.FORBIDDEN, "one administrator"):
         pool.run_command("require-approval", "on")
     second = pool.add_member("ops2", "--role", "administrator")
@@ -240,7 +242,7 @@ def test_second_administrator_approves_a_reader_a_looser_gate_and_the_end_of_app
     assert pool.run_command("approve", member_directory=second) == "No proposal is pending.\n"
 
 
-def test_viewer_reads_the_status_and_the_metrics_and_no_sites_name(pool: LivePool) -> None:
+def test_viewer_reads_the_status_and_the_metrics_and_no_sites_name(pool: BlockingPool) -> None:
     for name in SITES:
         pool.add_site(name)
     report, viewer = pool.run_round(), pool.add_member("monitor", "--role", "viewer")

@@ -23,30 +23,25 @@ from coframe.protocol.signatures import SigningKey
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.site.contributor import Contributor
 from coframe.testbed.gate_attacks import PoisonedSource
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    LivePool,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 pytestmark = pytest.mark.usefixtures("fixed_challenges")
 
 
 @pytest.fixture
-def pool(tmp_path: Path) -> Iterator[LivePool]:
+def pool(tmp_path: Path) -> Iterator[BlockingPool]:
     with start_pool(tmp_path, create_definition(local_steps=20, quorum=1)) as pool:
         pool.run_command("configure", *OPEN_GATES)
         yield pool
 
 
-def get_states(pool: LivePool) -> dict[str, str]:
+def get_states(pool: BlockingPool) -> dict[str, str]:
     return {member["name"]: member["state"] for member in pool.run_json_command("members")}
 
 
-def list_roster(pool: LivePool, report: RoundReport) -> list[str]:
+def list_roster(pool: BlockingPool, report: RoundReport) -> list[str]:
     return sorted(pool.call_api(lambda client: client.download_message(report.record.roster, Roster)).public_keys)
 
 
@@ -87,7 +82,7 @@ def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None
         assert "Replay matches: 3 rounds" in invoke_command("replay", "--credentials", pool.admin_directory)
 
 
-def test_roster_enrollment_can_be_repeated(pool: LivePool, tmp_path: Path) -> None:
+def test_roster_enrollment_can_be_repeated(pool: BlockingPool, tmp_path: Path) -> None:
     key = SigningKey.generate().public_key
     rows = [f"Depot {index};site;" for index in range(150)]
     roster = tmp_path / "roster.csv"
@@ -111,7 +106,7 @@ def test_roster_enrollment_can_be_repeated(pool: LivePool, tmp_path: Path) -> No
     assert "New" not in get_states(pool)
 
 
-def test_reissue_keeps_the_role_unless_one_is_given(pool: LivePool, tmp_path: Path) -> None:
+def test_reissue_keeps_the_role_unless_one_is_given(pool: BlockingPool, tmp_path: Path) -> None:
     def enroll_auditor(*options: str) -> str:
         return pool.run_json_command("enroll", "Audit Partners", "--output-directory", tmp_path, *options)[0]["role"]
 
@@ -119,7 +114,7 @@ def test_reissue_keeps_the_role_unless_one_is_given(pool: LivePool, tmp_path: Pa
     assert enroll_auditor("--reissue", "--role", "site") == "site"
 
 
-def test_concurrent_configuration_change_is_kept(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_concurrent_configuration_change_is_kept(pool: BlockingPool, monkeypatch: pytest.MonkeyPatch) -> None:
     put_config = PoolClient.put_config
 
     async def put_after_another_change(client: PoolClient, config: PoolConfig) -> BlobRef:
@@ -136,7 +131,7 @@ def test_concurrent_configuration_change_is_kept(pool: LivePool, monkeypatch: py
     assert (rounds["quorum"], rounds["extension_s"]) == (9, 7)
 
 
-def test_a_quorum_that_stops_a_running_pool_needs_force(pool: LivePool) -> None:
+def test_a_quorum_that_stops_a_running_pool_needs_force(pool: BlockingPool) -> None:
     pool.add_site("first")
     with pytest.raises(CoframeError, match="would stop the pool, and needs --force"):
         pool.run_command("configure", "--set=rounds.quorum=2")
@@ -149,7 +144,7 @@ def test_a_quorum_that_stops_a_running_pool_needs_force(pool: LivePool) -> None:
     )
 
 
-def test_changes_take_effect_at_the_next_round(pool: LivePool) -> None:
+def test_changes_take_effect_at_the_next_round(pool: BlockingPool) -> None:
     pool.add_site("first")
     pool.open_round()
     pool.add_site("second")
@@ -160,7 +155,7 @@ def test_changes_take_effect_at_the_next_round(pool: LivePool) -> None:
     assert (report.skip, report.record.quorum, list_roster(pool, report)) == (None, 2, ["first", "second"])
 
 
-def test_reinstatement_ends_a_suspension_and_a_revocation(pool: LivePool) -> None:
+def test_reinstatement_ends_a_suspension_and_a_revocation(pool: BlockingPool) -> None:
     pool.add_site("honest")
     pool.add_site("forger", WrongRootContributor(pool.create_source(1)))
     pool.run_round()
@@ -171,7 +166,7 @@ def test_reinstatement_ends_a_suspension_and_a_revocation(pool: LivePool) -> Non
     assert get_states(pool)["forger"] == "suspended"
 
 
-def test_replaced_keys_stop_working(pool: LivePool) -> None:
+def test_replaced_keys_stop_working(pool: BlockingPool) -> None:
     directory = pool.add_member("auditor", "--role", "auditor")
     first = load_credentials(directory)
     pool.run_command("rotate-key", member_directory=directory)
@@ -183,7 +178,7 @@ def test_replaced_keys_stop_working(pool: LivePool) -> None:
         wait_for_refusal(pool, credentials)
 
 
-def wait_for_refusal(pool: LivePool, credentials: Credentials) -> None:
+def wait_for_refusal(pool: BlockingPool, credentials: Credentials) -> None:
     """A worker learns of a change from its watch on the members, a moment after the change commits."""
     with pytest.raises(RefusalError, match="revoked or replaced"):
         for _ in range(100):
@@ -191,7 +186,7 @@ def wait_for_refusal(pool: LivePool, credentials: Credentials) -> None:
             time.sleep(0.05)
 
 
-def test_pause_and_resume(pool: LivePool) -> None:
+def test_pause_and_resume(pool: BlockingPool) -> None:
     pool.add_site("site")
     pool.run_command("resume")
     assert pool.call_api(lambda client: client.get_round(0, 20_000)).phase == "open"
@@ -202,7 +197,7 @@ def test_pause_and_resume(pool: LivePool) -> None:
     assert "The pool is paused: no round opens after round 1." in pool.run_command("status")
 
 
-def test_mistakes_name_the_cause(pool: LivePool) -> None:
+def test_mistakes_name_the_cause(pool: BlockingPool) -> None:
     site_directory = pool.add_member("Nordlager")
     for arguments, expected in (
         (("revoke", "Nordlagre"), r"no member is named 'Nordlagre', did you mean 'Nordlager'\?"),

@@ -21,7 +21,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import PoolIdentity, Role
 from coframe.protocol.signatures import SigningKey
 from coframe.testbed.options import ReplayMode
-from tests.administration.live_pool import invoke_command
+from tests.support.commands import invoke_command
 
 
 def list_commands(group: click.Group, prefix: str = "") -> Iterator[tuple[str, LazyCommand]]:

@@ -7,7 +7,7 @@ import pytest
 from coframe.admin import root_key
 from coframe.admin.key_changes import open_root_session, rotate_data_key
 from coframe.protocol.errors import CoframeError
-from tests.node.api_pool import start_api_pool
+from tests.support.submissions import start_api_pool
 
 
 @pytest.mark.slow

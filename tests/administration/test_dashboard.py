@@ -15,7 +15,8 @@ from selenium.webdriver.common.by import By
 
 from coframe.protocol.read_tokens import create_read_token
 from tests.administration.browser import assert_page_is_inert, list_texts, log_in, wait_for_text
-from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 pytestmark = [pytest.mark.xdist_group("dashboard"), pytest.mark.usefixtures("fixed_challenges")]
 
@@ -26,7 +27,7 @@ NAMES = [FORMULA_NAME, MARKUP_NAME, "Zürich"]
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     """Two rounds have published, and the third is open. The site with the markup name failed its audit."""
     with start_pool(tmp_path_factory.mktemp("dashboard"), create_definition(local_steps=20, quorum=2), 3) as pool:
         pool.add_site(MARKUP_NAME, WrongRootContributor(pool.create_source(1)))
@@ -40,11 +41,11 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
 
 
 @pytest.fixture(scope="module")
-def token(pool: LivePool) -> str:
+def token(pool: BlockingPool) -> str:
     return pool.run_command("token").strip()
 
 
-def scrape_metrics(pool: LivePool, token: str, node_index: int = 0) -> dict[tuple[str, ...], float]:
+def scrape_metrics(pool: BlockingPool, token: str, node_index: int = 0) -> dict[tuple[str, ...], float]:
     status, text = pool.send_request("GET", "/metrics", f"Bearer {token}", node_index=node_index)
     assert status == 200, text
     samples = (sample for family in text_string_to_metric_families(text) for sample in family.samples)
@@ -52,7 +53,7 @@ def scrape_metrics(pool: LivePool, token: str, node_index: int = 0) -> dict[tupl
 
 
 @pytest.mark.parametrize("node_index", range(3))
-def test_every_node_serves_the_overview(pool: LivePool, token: str, browser: Chrome, node_index: int) -> None:
+def test_every_node_serves_the_overview(pool: BlockingPool, token: str, browser: Chrome, node_index: int) -> None:
     log_in(browser, pool.credentials.identity.node_urls[node_index], token)
     tiles = list_texts(browser, "#tiles section")
     assert tiles[0].startswith("Round 3\nopen")
@@ -68,7 +69,7 @@ def test_every_node_serves_the_overview(pool: LivePool, token: str, browser: Chr
 
 
 @pytest.mark.parametrize("name", NAMES)
-def test_site_name_stays_text_in_the_browser(pool: LivePool, token: str, browser: Chrome, name: str) -> None:
+def test_site_name_stays_text_in_the_browser(pool: BlockingPool, token: str, browser: Chrome, name: str) -> None:
     log_in(browser, pool.credentials.identity.node_urls[0], token)
     for link_text in ("Sites", name):
         browser.find_element(By.LINK_TEXT, link_text).click()
@@ -80,7 +81,7 @@ def test_site_name_stays_text_in_the_browser(pool: LivePool, token: str, browser
     assert_page_is_inert(browser)
 
 
-def test_open_round_has_a_page_that_names_the_missing_sites(pool: LivePool, token: str, browser: Chrome) -> None:
+def test_open_round_has_a_page_that_names_the_missing_sites(pool: BlockingPool, token: str, browser: Chrome) -> None:
     log_in(browser, pool.credentials.identity.node_urls[0], token)
     browser.find_element(By.CSS_SELECTOR, "#tiles a").click()
     assert list_texts(browser, "h1") == ["Round 3: open"]
@@ -90,7 +91,7 @@ def test_open_round_has_a_page_that_names_the_missing_sites(pool: LivePool, toke
     assert_page_is_inert(browser)
 
 
-def test_chart_shows_values_and_links_to_rounds(pool: LivePool, token: str, browser: Chrome) -> None:
+def test_chart_shows_values_and_links_to_rounds(pool: BlockingPool, token: str, browser: Chrome) -> None:
     log_in(browser, pool.credentials.identity.node_urls[0], token)
     error = pool.run_json_command("explain", 1)["summary"]["one_step_after"]
     band = browser.find_element(By.CSS_SELECTOR, "svg rect")
@@ -100,7 +101,7 @@ def test_chart_shows_values_and_links_to_rounds(pool: LivePool, token: str, brow
     wait_for_text(browser, "h1", "Round 1: revision 1")
 
 
-def test_sites_can_be_searched_and_sorted(pool: LivePool, token: str, browser: Chrome) -> None:
+def test_sites_can_be_searched_and_sorted(pool: BlockingPool, token: str, browser: Chrome) -> None:
     log_in(browser, pool.credentials.identity.node_urls[0], token)
     browser.find_element(By.LINK_TEXT, "Sites").click()
     assert list_texts(browser, "#sites .name") == [MARKUP_NAME, FORMULA_NAME, "Zürich"]
@@ -112,7 +113,7 @@ def test_sites_can_be_searched_and_sorted(pool: LivePool, token: str, browser: C
     assert_page_is_inert(browser)
 
 
-def test_verdict_is_visible_at_the_width_of_a_phone(pool: LivePool, token: str, browser: Chrome) -> None:
+def test_verdict_is_visible_at_the_width_of_a_phone(pool: BlockingPool, token: str, browser: Chrome) -> None:
     url = pool.credentials.identity.node_urls[0]
     log_in(browser, url, token)
     screen = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
@@ -129,7 +130,7 @@ def test_verdict_is_visible_at_the_width_of_a_phone(pool: LivePool, token: str, 
     ("path", "title"),
     [("/", "Overview"), ("/dashboard/", "Overview"), ("/dashboard/rounds/9", "No such page"), ("/x", "No such page")],
 )
-def test_every_address_gives_a_page(pool: LivePool, token: str, browser: Chrome, path: str, title: str) -> None:
+def test_every_address_gives_a_page(pool: BlockingPool, token: str, browser: Chrome, path: str, title: str) -> None:
     url = pool.credentials.identity.node_urls[0]
     log_in(browser, url, token)
     browser.get(url + path)
@@ -137,7 +138,7 @@ def test_every_address_gives_a_page(pool: LivePool, token: str, browser: Chrome,
     browser.get_log("browser")  # Drops the entry for the status code.
 
 
-def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: LivePool, tmp_path: Path) -> None:
+def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: BlockingPool, tmp_path: Path) -> None:
     pool.run_command("token", "--ca-certificate", tmp_path / "ca.pem")
     expired = create_read_token(pool.credentials.key, pool.credentials.identity.pool_id, 1)
     address = urlsplit(pool.credentials.identity.node_urls[0]).netloc
@@ -154,7 +155,9 @@ def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: LivePoo
 
 
 @pytest.mark.parametrize("command", [("members",), ("explain", 1)])
-def test_site_name_stays_text_in_tables_and_csv(pool: LivePool, tmp_path: Path, command: tuple[object, ...]) -> None:
+def test_site_name_stays_text_in_tables_and_csv(
+    pool: BlockingPool, tmp_path: Path, command: tuple[object, ...]
+) -> None:
     output = pool.run_command(*command, "--csv", tmp_path / "table.csv")
     assert FORMULA_NAME in output
     assert MARKUP_NAME[:30] in output
@@ -162,18 +165,18 @@ def test_site_name_stays_text_in_tables_and_csv(pool: LivePool, tmp_path: Path, 
         assert {row[0] for row in csv.reader(file)} >= {f"'{FORMULA_NAME}", MARKUP_NAME, "Zürich"}
 
 
-def test_site_name_does_not_leave_the_invitation_directory(pool: LivePool) -> None:
+def test_site_name_does_not_leave_the_invitation_directory(pool: BlockingPool) -> None:
     names = [path.name for path in (pool.directory / "invitations").iterdir()]
     assert len(names) == len(NAMES)
     assert all(name.removesuffix(".json").replace("-", "").isalnum() for name in names)
 
 
 @pytest.mark.parametrize("target", ["/dashboard/rounds/4", "/dashboard/rounds/0", "/dashboard/site?name=%00%ff"])
-def test_missing_page_is_not_found(pool: LivePool, token: str, target: str) -> None:
+def test_missing_page_is_not_found(pool: BlockingPool, token: str, target: str) -> None:
     assert pool.send_request("GET", target, f"Bearer {token}")[0] == 404
 
 
-def test_invalid_token_is_refused(pool: LivePool, token: str) -> None:
+def test_invalid_token_is_refused(pool: BlockingPool, token: str) -> None:
     key, pool_key = pool.credentials.key, pool.credentials.identity.pool_id
     expired, foreign = create_read_token(key, pool_key, int(time.time())), create_read_token(key, "0" * 64, 1 << 31)
     extended = token[:53] + ("A" if token[53] != "A" else "B") + token[54:]  # A character of the expiry.
@@ -182,7 +185,7 @@ def test_invalid_token_is_refused(pool: LivePool, token: str) -> None:
     assert pool.send_request("GET", "/v1/admin/members", f"Bearer {token}")[0] == 401
 
 
-def test_every_node_reports_the_pool_metrics(pool: LivePool, token: str) -> None:
+def test_every_node_reports_the_pool_metrics(pool: BlockingPool, token: str) -> None:
     for node_index in range(3):
         metrics = scrape_metrics(pool, token, node_index)
         assert metrics["coframe_rounds_total", "published"] == 2
@@ -192,7 +195,7 @@ def test_every_node_reports_the_pool_metrics(pool: LivePool, token: str) -> None
         assert 0 < metrics["coframe_validation_ratio", "1"] < 1
 
 
-def test_request_counts_add_up_over_the_workers(pool: LivePool, token: str) -> None:
+def test_request_counts_add_up_over_the_workers(pool: BlockingPool, token: str) -> None:
     key = ("coframe_http_requests_total", "GET", "/health", "200")
     before = scrape_metrics(pool, token).get(key, 0)
     for _ in range(40):  # Each on a new connection, which the kernel gives to any worker.
@@ -200,12 +203,12 @@ def test_request_counts_add_up_over_the_workers(pool: LivePool, token: str) -> N
     assert [scrape_metrics(pool, token)[key] - before for _ in range(8)] == [40] * 8
 
 
-def test_example_alerts_use_only_served_metrics(pool: LivePool, token: str) -> None:
+def test_example_alerts_use_only_served_metrics(pool: BlockingPool, token: str) -> None:
     text = (Path(__file__).parents[2] / "deploy/prometheus/alerts.yml").read_text()
     assert set(re.findall(r"\bcoframe_\w+", text)) <= {key[0] for key in scrape_metrics(pool, token)}
 
 
-def test_status_shows_a_paused_node(pool: LivePool) -> None:
+def test_status_shows_a_paused_node(pool: BlockingPool) -> None:
     pool.cluster.pause_node(2)
     try:
         status = pool.run_json_command("status")

@@ -19,18 +19,19 @@ from coframe.site.contributor import Contributor
 from coframe.storage.blobs import get_submission_directory
 from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.browser import list_texts, log_in, wait_for_text
-from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import OPEN_GATES, create_definition
 
 pytestmark = pytest.mark.usefixtures("fixed_challenges")
 
 
-def open_page(pool: LivePool, browser: Chrome, path: str = "") -> None:
+def open_page(pool: BlockingPool, browser: Chrome, path: str = "") -> None:
     url = pool.credentials.identity.node_urls[0]
     log_in(browser, url, pool.run_command("token").strip())
     browser.get(f"{url}/dashboard{path}")
 
 
-def assert_page_has_the_causes_of_explain(pool: LivePool, browser: Chrome, round_number: int) -> list[dict]:
+def assert_page_has_the_causes_of_explain(pool: BlockingPool, browser: Chrome, round_number: int) -> list[dict]:
     causes = pool.run_json_command("explain", "--round", round_number)["causes"]
     open_page(pool, browser, f"/rounds/{round_number}")
     expected = [": ".join(filter(None, (cause["site"], cause["description"]))) for cause in causes]
@@ -38,7 +39,7 @@ def assert_page_has_the_causes_of_explain(pool: LivePool, browser: Chrome, round
     return causes
 
 
-def send_refused_commitment(pool: LivePool, directory: Path, record: RoundRecord, parent_revision: int) -> Reason:
+def send_refused_commitment(pool: BlockingPool, directory: Path, record: RoundRecord, parent_revision: int) -> Reason:
     credentials = load_credentials(directory)
     commitment = Commitment(
         record.round_number, hash_message(record), parent_revision, credentials.name, ZERO_DIGEST, 1, ZERO_DIGEST

@@ -10,9 +10,10 @@ from selenium.webdriver import Chrome
 from coframe.admin import node_changes
 from coframe.client.transport import PoolClient
 from tests.administration.browser import log_in, wait_for_text
-from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
 from tests.node.cluster.fault_scenarios import RESIZE_TIMEOUT_S
-from tests.node.cluster.metadata_cluster import wait_until
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import OPEN_GATES, create_definition
+from tests.support.waiting import wait_until
 
 READ_PAGE = """
 const listTexts = selector => [...document.querySelectorAll(selector)].map(element => element.innerText);

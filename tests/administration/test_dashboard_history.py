@@ -21,23 +21,18 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.rounds import ZERO_DIGEST, RoundRecord, RoundReport
 from tests.administration.browser import list_texts, log_in, wait_for_text
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    LivePool,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
 from tests.administration.synthetic_reports import build_report
 from tests.administration.test_dashboard_faults import open_page, send_refused_commitment
 from tests.administration.test_dashboard_statements import HEALTH, STATUS, load_page
 from tests.administration.test_explanation_causes import HONEST, POISONED, explain_last_round, remove_site
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 from tests.node.test_route_guards import read_status, send_head
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 
-def skip_round(pool: LivePool) -> RoundRecord:
+def skip_round(pool: BlockingPool) -> RoundRecord:
     """Open a round, and wait until its deadline has passed without a delta."""
     pool.open_round()
 

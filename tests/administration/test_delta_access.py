@@ -37,14 +37,16 @@ from coframe.site.options import SiteOptions
 from coframe.site.state import HistoryEntry, SiteStore
 from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
-from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
-from tests.node.api_pool import expect_refusal
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, create_definition
+from tests.support.submissions import expect_refusal
 
 pytestmark = pytest.mark.xdist_group("delta_access")
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     """Three sites, and three rounds, of which the second has open deltas."""
     with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(20, 2)) as pool:
         for name in "abc":
@@ -60,7 +62,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
 
 
 @pytest.fixture
-def auditor_directory(pool: LivePool, tmp_path: Path) -> Iterator[Path]:
+def auditor_directory(pool: BlockingPool, tmp_path: Path) -> Iterator[Path]:
     yield pool.add_member(tmp_path.name, "--role", "auditor")
     pool.run_command("revoke", tmp_path.name)
 
@@ -69,7 +71,7 @@ def run_replay(directory: Path, *options: object) -> Any:
     return json.loads(invoke_command("replay", "--credentials", directory, "--threads=2", "--json", *options))
 
 
-def is_readable(pool: LivePool, directory: Path, blob: BlobRef) -> bool:
+def is_readable(pool: BlockingPool, directory: Path, blob: BlobRef) -> bool:
     try:
         pool.call_api(lambda client: client.download_blob(blob), load_credentials(directory))
     except RefusalError as error:
@@ -78,20 +80,20 @@ def is_readable(pool: LivePool, directory: Path, blob: BlobRef) -> bool:
     return True
 
 
-def list_submitted_blobs(pool: LivePool, round_number: int, site_index: int) -> list[BlobRef]:
+def list_submitted_blobs(pool: BlockingPool, round_number: int, site_index: int) -> list[BlobRef]:
     bundle = Bundle(pool.directory / "bundle")
     return bundle.read_report(bundle.results[round_number - 1].message).submissions[site_index].list_blobs()
 
 
 @pytest.mark.parametrize("round_number", [1, 2, 3])
-def test_readers_of_a_delta(pool: LivePool, auditor_directory: Path, round_number: int) -> None:
+def test_readers_of_a_delta(pool: BlockingPool, auditor_directory: Path, round_number: int) -> None:
     for blob in list_submitted_blobs(pool, round_number, 0):
         for directory in (pool.sites["a"].store.directory, auditor_directory, pool.admin_directory):
             assert is_readable(pool, directory, blob)
         assert is_readable(pool, pool.sites["b"].store.directory, blob) == (round_number == 2)
 
 
-def test_site_cannot_read_the_withheld_episodes(pool: LivePool, auditor_directory: Path) -> None:
+def test_site_cannot_read_the_withheld_episodes(pool: BlockingPool, auditor_directory: Path) -> None:
     config, directory = pool.definition.config, pool.sites["a"].store.directory
     assert is_readable(pool, directory, config.assets) and is_readable(pool, auditor_directory, config.withheld)
     for kind in BlobKind:
@@ -99,7 +101,7 @@ def test_site_cannot_read_the_withheld_episodes(pool: LivePool, auditor_director
             assert not is_readable(pool, directory, replace(config.withheld, kind=kind, round_number=round_number))
 
 
-def test_no_other_kind_round_or_command_gives_a_site_the_delta(pool: LivePool, tmp_path: Path) -> None:
+def test_no_other_kind_round_or_command_gives_a_site_the_delta(pool: BlockingPool, tmp_path: Path) -> None:
     directory, (payload, *_) = pool.sites["b"].store.directory, list_submitted_blobs(pool, 3, 0)
     # A node stores a blob under whichever kind it was requested with, while it has a working copy.
     (path,) = (pool.directory / "pool").rglob(f"submission/3/{payload.digest}*")
@@ -114,7 +116,7 @@ def test_no_other_kind_round_or_command_gives_a_site_the_delta(pool: LivePool, t
 
 
 def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_file(
-    pool: LivePool, auditor_directory: Path, tmp_path: Path
+    pool: BlockingPool, auditor_directory: Path, tmp_path: Path
 ) -> None:
     (enrollment,) = pool.run_json_command("enroll", "d", "--output-directory", tmp_path)
     (tmp_path / "site.toml").write_text("thread_count = 2\n")
@@ -131,7 +133,7 @@ def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_fil
     assert "from logs of any size" in output and "This site is a trial" in output
 
 
-def test_site_reproduces_each_hash_and_says_what_it_did_not_check(pool: LivePool, auditor_directory: Path) -> None:
+def test_site_reproduces_each_hash_and_says_what_it_did_not_check(pool: BlockingPool, auditor_directory: Path) -> None:
     directory, auditor = pool.sites["a"].store.directory, load_credentials(auditor_directory)
     summary = run_replay(directory)
     assert summary["revision_hashes"] == run_replay(pool.admin_directory)["revision_hashes"]
@@ -150,7 +152,7 @@ def test_site_reproduces_each_hash_and_says_what_it_did_not_check(pool: LivePool
 
 
 def test_cosignature_counts_the_rounds_that_the_auditor_skipped(
-    pool: LivePool, auditor_directory: Path, monkeypatch: pytest.MonkeyPatch
+    pool: BlockingPool, auditor_directory: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     run_replay(auditor_directory, "--first-round=3")
     assert run_replay(pool.sites["a"].store.directory)["unchecked"][1].startswith("2 rounds that auditor")
@@ -162,7 +164,7 @@ def test_cosignature_counts_the_rounds_that_the_auditor_skipped(
 
 @pytest.mark.parametrize("last_round", [1, 3])
 def test_cosignature_of_another_head_fails_the_replay(
-    pool: LivePool, auditor_directory: Path, tmp_path: Path, last_round: int
+    pool: BlockingPool, auditor_directory: Path, tmp_path: Path, last_round: int
 ) -> None:
     auditor, path = load_credentials(auditor_directory), auditor_directory / "cosignature.json"
     cosignature = Cosignature(auditor.identity.pool_id, auditor.name, auditor.key.public_key, 2, 2, "22" * 32)
@@ -208,7 +210,9 @@ FORGERIES: dict[str, Callable[[Forgery], RoundReport]] = {
 
 
 @pytest.mark.parametrize("expected", FORGERIES)
-def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_site_detects_a_signed_but_wrong_round(
+    pool: BlockingPool, expected: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     forgery, site = Forgery(pool, 3), pool.sites["a"]
     history = forgery.sign_report(report := FORGERIES[expected](forgery))
     index, send_request = get_round_format(report.version).records.index_type(report), site.pool.request
@@ -226,7 +230,9 @@ def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str, mo
         pool.run_coroutine(SiteReplay(site.pool, site.store.directory).replay_history(recomputer, history, True, None))
 
 
-def test_deleted_delta_is_named_with_a_remedy(pool: LivePool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_deleted_delta_is_named_with_a_remedy(
+    pool: BlockingPool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
     (path,) = (pool.directory / "pool").rglob(f"submission/1/{list_submitted_blobs(pool, 1, 0)[0].digest}*")
     moved_path = path.rename(tmp_path / "payload")
@@ -243,7 +249,7 @@ def test_deleted_delta_is_named_with_a_remedy(pool: LivePool, tmp_path: Path, mo
         moved_path.rename(path)
 
 
-def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: BlockingPool, monkeypatch: pytest.MonkeyPatch) -> None:
     with monkeypatch.context() as patches:
         patches.setattr("time.time", lambda: 1e9)
         token = pool.run_command("token").strip()
@@ -251,7 +257,7 @@ def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: LivePool, monkeyp
 
 
 def test_follow_trusts_only_an_auditors_own_cosignature(
-    pool: LivePool, auditor_directory: Path, tmp_path: Path
+    pool: BlockingPool, auditor_directory: Path, tmp_path: Path
 ) -> None:
     run_replay(auditor_directory)
     options = "--follow", "--last-round=3"
@@ -314,7 +320,7 @@ def test_following_auditor_continues_through_key_rotations(
     assert (cosignature.round_number, cosignature.public_key) == (3, credentials[2].key.public_key)
 
 
-def test_required_auditor_is_not_hidden_by_another(pool: LivePool, auditor_directory: Path) -> None:
+def test_required_auditor_is_not_hidden_by_another(pool: BlockingPool, auditor_directory: Path) -> None:
     run_replay(auditor_directory, "--first-round=3")
     run_replay(pool.add_member("thorough", "--role", "auditor"))
     try:
@@ -326,7 +332,7 @@ def test_required_auditor_is_not_hidden_by_another(pool: LivePool, auditor_direc
 
 @pytest.mark.parametrize("stored_message", ["receipt", "record"])
 def test_site_replay_fails_if_the_pool_lacks_a_round_that_the_site_knows(
-    pool: LivePool, tmp_path: Path, stored_message: str
+    pool: BlockingPool, tmp_path: Path, stored_message: str
 ) -> None:
     directory, key = shutil.copytree(pool.sites["a"].store.directory, tmp_path / "site"), Forgery(pool, 3).key
     with closing(SiteStore(directory)) as store:
@@ -353,7 +359,7 @@ def test_site_replay_names_an_aborted_round(tmp_path: Path) -> None:
         invoke_command("model", "export", tmp_path / "model", "--bundle", bundle_directory)
 
 
-def test_follow_cosigns_the_head_with_a_rotated_key(pool: LivePool, auditor_directory: Path) -> None:
+def test_follow_cosigns_the_head_with_a_rotated_key(pool: BlockingPool, auditor_directory: Path) -> None:
     run_replay(auditor_directory, "--first-round=2", "--last-round=3")
     invoke_command("site", "rotate-key", "-d", auditor_directory)
     invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=3")
@@ -364,7 +370,7 @@ def test_follow_cosigns_the_head_with_a_rotated_key(pool: LivePool, auditor_dire
 
 @pytest.mark.parametrize("options", [(), ("--follow", "--last-round=3")])
 def test_cosignature_of_skipped_rounds_that_a_restore_reopened_vouches_only_for_its_head(
-    pool: LivePool, auditor_directory: Path, options: tuple[str, ...]
+    pool: BlockingPool, auditor_directory: Path, options: tuple[str, ...]
 ) -> None:
     run_replay(auditor_directory, "--last-round=1")
     path, key = auditor_directory / "cosignature.json", load_credentials(auditor_directory).key
@@ -381,7 +387,7 @@ def test_cosignature_of_skipped_rounds_that_a_restore_reopened_vouches_only_for_
 
 @pytest.mark.parametrize("path_part", ["/extract", "/blobs/record/"])
 def test_follow_outlasts_a_proxy_that_repeats_a_reply(
-    pool: LivePool, monkeypatch: pytest.MonkeyPatch, path_part: str
+    pool: BlockingPool, monkeypatch: pytest.MonkeyPatch, path_part: str
 ) -> None:
     """The five requests after the first one with ``path_part`` get the node's reply to that one."""
     requests, initialize_state = [], ClientState.__init__
@@ -400,7 +406,7 @@ def test_follow_outlasts_a_proxy_that_repeats_a_reply(
     assert len(requests) > 6
 
 
-def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: LivePool, auditor_directory: Path) -> None:
+def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: BlockingPool, auditor_directory: Path) -> None:
     auditor, site_directory = load_credentials(auditor_directory), pool.sites["a"].store.directory
     forged = Cosignature(auditor.identity.pool_id, auditor.name, auditor.key.public_key, 3, 3, "22" * 32, 0)
     pool.call_api(lambda client: client.put_cosignature(auditor.key.sign_message(forged)), auditor)
@@ -414,7 +420,9 @@ def test_false_cosignature_of_a_replaced_key_fails_no_replay(pool: LivePool, aud
     assert run_replay(site_directory)["cosigned_rounds"][auditor.name] == 1
 
 
-def test_follow_keeps_the_unchecked_count_of_a_cosignature_of_round_1(pool: LivePool, auditor_directory: Path) -> None:
+def test_follow_keeps_the_unchecked_count_of_a_cosignature_of_round_1(
+    pool: BlockingPool, auditor_directory: Path
+) -> None:
     run_replay(auditor_directory, "--last-round=1")
     path, key = auditor_directory / "cosignature.json", load_credentials(auditor_directory).key
     expected = replace(read_message_file(path, Signed[Cosignature]).message, unchecked_round_count=1)  # A lost round.

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from coframe.protocol.errors import CoframeError
-from tests.administration.live_pool import invoke_command
+from tests.support.commands import invoke_command
 
 pytestmark = pytest.mark.usefixtures("fixed_challenges")
 

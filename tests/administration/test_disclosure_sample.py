@@ -7,8 +7,10 @@ import pytest
 
 from coframe.site.contributor import Contribution, TrainingJob
 from coframe.site.log_contributor import LogContributor
-from tests.administration.live_pool import create_definition, invoke_command, start_pool
 from tests.site.view_logs import write_view_logs
+from tests.support.blocking_pool import start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition
 
 
 @pytest.mark.usefixtures("fixed_secrets")

@@ -7,8 +7,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node.settings import read_settings, save_settings
-from tests.administration.live_pool import create_definition, start_pool
 from tests.administration.test_dashboard import scrape_metrics
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import create_definition
 
 
 def test_full_node_is_no_spare_and_reports_that_it_has_no_room(tmp_path: Path) -> None:

@@ -20,7 +20,7 @@ from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeSet, NodeSetStatus, No
 from coframe.protocol.status import STATUS_PATH, Durability, MaintenanceStatus, NodeHealth, NodeStatus
 from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.blobs.status import build_unchecked_status
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.support.definitions import build_untrained_definition
 
 
 class RecodingPool:

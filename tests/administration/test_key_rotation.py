@@ -1,7 +1,6 @@
 """The commands that change a running pool's keys, on real nodes."""
 
 import asyncio
-import json
 import shutil
 import ssl
 from collections.abc import AsyncIterator
@@ -12,7 +11,6 @@ from msgspec.structs import replace
 
 from coframe.admin import key_changes
 from coframe.admin.key_rotation import rotate_certificates
-from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pki import MAX_CROSS_CERTIFICATE_COUNT
 from coframe.admin.root_key import RootKeyFile, get_root_key_path
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
@@ -30,20 +28,18 @@ from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.state import read_history, read_state
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.training_pool import MODEL, TrainingPool
 from tests.node.node_keys import load_node_keys
+from tests.support.commands import invoke_command
+from tests.support.definitions import MODEL
+from tests.support.pool import PoolFixture
 
 
-class KeyPool(TrainingPool):
+class KeyPool(PoolFixture):
     """Its sites have credentials files, and so keep the trust chain."""
 
     async def start_nodes(self) -> None:
-        self.cluster = await self.enter_async_context(LocalCluster(self.directory))
+        await super().start_nodes()
         self.root_key_path = get_root_key_path(self.directory / "admin")
-
-    def get_site_directory(self, name: str) -> Path:
-        return self.directory.parent / "sites" / name
 
     async def add_site(self, name: str) -> None:
         key = SigningKey.generate()
@@ -53,14 +49,7 @@ class KeyPool(TrainingPool):
 
     async def open_site(self, name: str) -> None:
         directory, episodes = self.get_site_directory(name), generate_episodes(create_stem(MODEL), ord(name[0]), 32)
-        site = SiteClient(directory, load_credentials(directory), Contributor(EpisodeSource(episodes)))
-        self.sites[name] = await self.enter_async_context(site)
-
-    async def run_command(self, command: str, *arguments: object) -> str:
-        return await asyncio.to_thread(invoke_command, "pool", command, "-c", self.directory / "admin", *arguments)
-
-    async def run_json_command(self, command: str, *arguments: object) -> dict:
-        return json.loads(await self.run_command(command, "--json", *arguments))
+        await self.load_site(name, directory, Contributor(EpisodeSource(episodes)))
 
     async def fetch_signer(self, node_index: int) -> str:
         """Return the key with which the node signs for site ``a``."""

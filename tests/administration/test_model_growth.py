@@ -17,7 +17,9 @@ from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.model_limits import collect_model_limits
 from coframe.site.settings import SiteSettings
-from tests.administration.live_pool import create_definition, invoke_command, start_pool
+from tests.support.blocking_pool import start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition
 
 RAW = generate_raw_episodes(99, 256)
 SITE_NAMES = ("east", "north", "south", "west")

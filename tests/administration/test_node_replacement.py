@@ -22,7 +22,7 @@ from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.status import build_unchecked_status
 from tests.administration.test_interrupted_changes import RecodingPool
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.support.definitions import build_untrained_definition
 
 REPAIRED = MaintenanceStatus(0, True, 0, 0, 0, 0, 0, 0, 0, None)
 REPAIRING = replace(REPAIRED, is_repair_complete=False, missing_blob_count=9, tolerated_loss_count=1)

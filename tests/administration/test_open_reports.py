@@ -15,9 +15,10 @@ from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Refusal, Submission, Verdict
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
-from tests.administration.live_pool import OPEN_GATES, WrongRootContributor, create_definition, start_pool
 from tests.administration.test_delta_access import is_readable, run_replay
-from tests.node.api_pool import expect_refusal
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
+from tests.support.submissions import expect_refusal
 
 pytestmark = pytest.mark.xdist_group("open_reports")
 

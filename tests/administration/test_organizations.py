@@ -12,14 +12,9 @@ from coframe.protocol.members import MAX_ORGANIZATION_SITE_COUNT
 from coframe.protocol.rounds import RoundReport
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    LivePool,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("organizations")]
 
@@ -30,7 +25,7 @@ ACME_SITES = ["acme-1", "acme-2", "acme-3"]
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     with start_pool(tmp_path_factory.mktemp("organizations"), create_definition(20, 2)) as pool:
         for name, organization in zip(ACME_SITES, ["Acme AG", "ACME AG", "acme  ag"], strict=True):
             pool.open_site(name, pool.add_member(name, "--organization", organization))
@@ -39,7 +34,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
         yield pool
 
 
-def run_round_without(pool: LivePool, name: str) -> RoundReport:
+def run_round_without(pool: BlockingPool, name: str) -> RoundReport:
     """A round closes early only if every site has a verdict, so ``name`` fails its audit."""
     site = pool.sites[name]
     honest, site.contributor = site.contributor, WrongRootContributor(pool.create_source(1))
@@ -50,7 +45,7 @@ def run_round_without(pool: LivePool, name: str) -> RoundReport:
 
 
 @pytest.fixture(scope="module")
-def reports(pool: LivePool) -> list[RoundReport]:
+def reports(pool: BlockingPool) -> list[RoundReport]:
     """Rounds without "beta", with all, without "acme-1", with open deltas as "acme-3" is sold, and without "beta"."""
     reports = [run_round_without(pool, "beta"), pool.run_round(), run_round_without(pool, "acme-1")]
     for site in pool.sites.values():
@@ -62,7 +57,7 @@ def reports(pool: LivePool) -> list[RoundReport]:
     return [*reports, pool.finish_round(), run_round_without(pool, "beta")]
 
 
-def test_sites_of_one_organization_do_not_meet_a_quorum_of_two(pool: LivePool, reports: list[RoundReport]) -> None:
+def test_sites_of_one_organization_do_not_meet_a_quorum_of_two(pool: BlockingPool, reports: list[RoundReport]) -> None:
     assert [item.participant for item in reports[0].submissions if item.is_accepted] == ACME_SITES
     assert reports[0].skip is not None and reports[0].skip.reason is Reason.BELOW_QUORUM
     assert [report.revision is not None for report in reports] == [False, True, True, True, True]
@@ -81,13 +76,13 @@ def test_absent_site_is_filled_only_with_its_part_of_the_weight(reports: list[Ro
 
 
 @pytest.mark.parametrize("name", [None, "acme-1", "beta"])
-def test_replay_matches(pool: LivePool, reports: list[RoundReport], name: str | None) -> None:
+def test_replay_matches(pool: BlockingPool, reports: list[RoundReport], name: str | None) -> None:
     directory = pool.admin_directory if name is None else pool.sites[name].store.directory
     summary = json.loads(invoke_command("replay", "--credentials", directory, "--threads=2", "--json"))
     assert (summary["round_count"], summary["head_revision"]) == (5, 4)
 
 
-def test_site_reads_nothing_of_another_organization(pool: LivePool, reports: list[RoundReport]) -> None:
+def test_site_reads_nothing_of_another_organization(pool: BlockingPool, reports: list[RoundReport]) -> None:
     credentials, label = load_credentials(pool.sites["beta"].store.directory), reports[0].affiliations["acme-1"].label
     for number in (1, 2):
         replies = [
@@ -98,7 +93,7 @@ def test_site_reads_nothing_of_another_organization(pool: LivePool, reports: lis
         assert "acme" not in text and label not in text and "affiliation" not in text
 
 
-def test_quorum_and_limit_count_organizations(pool: LivePool, reports: list[RoundReport], tmp_path) -> None:
+def test_quorum_and_limit_count_organizations(pool: BlockingPool, reports: list[RoundReport], tmp_path) -> None:
     live_round = pool.run_json_command("status")["round"]
     assert (live_round["accepted_count"], live_round["accepted_organization_count"]) == (3, 2)
     members = {item["name"]: item["organization"] for item in pool.run_json_command("members")}

@@ -17,18 +17,20 @@ from coframe.protocol.members import Role
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import Bundle
 from tests.administration.forged_reports import Forgery
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition, remove_gate_limits
 
 pytestmark = [pytest.mark.xdist_group("pending_revert"), pytest.mark.usefixtures("fixed_secrets")]
 
 
-def abort_next_round(pool: LivePool) -> None:
+def abort_next_round(pool: BlockingPool) -> None:
     pool.open_round()
     pool.run_command("abort")
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[BlockingPool]:
     """Only rounds 1 and 2 publish, and leave revision 1 as the best. 4 to 6 revert to revision 2, and 7 to the genesis.
 
     Rounds 3, 4 and 6 are regressions, and 5, 7 and 8 are aborted.
@@ -57,7 +59,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Itera
 
 
 @pytest.fixture(scope="module")
-def reports(pool: LivePool) -> dict[int, RoundReport]:
+def reports(pool: BlockingPool) -> dict[int, RoundReport]:
     bundle = Bundle(pool.directory / "bundle")
     return {result.message.round_number: bundle.read_report(result.message) for result in bundle.results}
 
@@ -74,7 +76,7 @@ def test_cancellation_restores_the_best_revision_and_the_history(reports: dict[i
     assert record.history == replace(reports[3].review.history, shares=UNSET)  # The shares start again.
 
 
-def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:
+def test_administrator_and_site_replay_the_rounds(pool: BlockingPool) -> None:
     def replay_rounds(directory: Path) -> tuple[int, bool]:
         summary = json.loads(invoke_command("replay", "--credentials", directory, "--json"))
         return summary["head_revision"], any("which too few sites store" in item for item in summary["unchecked"])
@@ -88,7 +90,7 @@ def test_administrator_and_site_replay_the_rounds(pool: LivePool) -> None:
 
 
 @pytest.mark.parametrize("round_number", [6, 8])
-def test_record_that_resets_the_rate_fails(pool: LivePool, round_number: int) -> None:
+def test_record_that_resets_the_rate_fails(pool: BlockingPool, round_number: int) -> None:
     forgery = Forgery(pool, round_number)
     history = GateHistory(reverts_to_best=True)
     report = forgery.change_record(history=history)

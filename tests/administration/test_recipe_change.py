@@ -13,7 +13,8 @@ from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.protocol.pool_file import describe_config
 from coframe.simulation import recalibration
-from tests.administration.live_pool import create_definition, start_pool
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import create_definition
 
 
 def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:

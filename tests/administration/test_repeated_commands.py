@@ -11,18 +11,19 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 SEND_REQUEST = PoolClient.request
 
 
 @pytest.fixture
-def pool(tmp_path) -> Iterator[LivePool]:
+def pool(tmp_path) -> Iterator[BlockingPool]:
     with start_pool(tmp_path, create_definition(local_steps=20, quorum=1)) as pool:
         yield pool
 
 
-def interrupt_command(pool: LivePool, *arguments: object, is_sent: bool = True) -> tuple:
+def interrupt_command(pool: BlockingPool, *arguments: object, is_sent: bool = True) -> tuple:
     """Interrupt the command at its first write, and return the arguments of that request."""
     writes = []
 
@@ -40,7 +41,7 @@ def interrupt_command(pool: LivePool, *arguments: object, is_sent: bool = True) 
     return writes[0]
 
 
-def run_with_lost_reply(pool: LivePool, before_retry: Callable[[], object], *arguments: object) -> str:
+def run_with_lost_reply(pool: BlockingPool, before_retry: Callable[[], object], *arguments: object) -> str:
     """Discard the reply to the command's first write of the settings, and retry that request as the transport does."""
 
     async def send_request(client, method, *rest, **options):
@@ -82,7 +83,7 @@ def test_invitation_is_valid_if_the_interrupted_request_arrives_during_the_rerun
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         return await SEND_REQUEST(client, method, *rest, **options)
 
-    pool.stack.callback(os.close, descriptor := os.open(output_directory, os.O_RDONLY))
+    pool.fixture.callback(os.close, descriptor := os.open(output_directory, os.O_RDONLY))
     monkeypatch.setattr(PoolClient, "request", send_under_lock)
     pool.run_command(*arguments, "--reissue")
 

@@ -27,20 +27,15 @@ from coframe.replay.pool_history import list_genesis_blobs
 from coframe.replay.verification import ReplaySummary, replay_bundle
 from coframe.site.contributor import Contributor
 from tests.administration.forged_reports import Forgery
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    LivePool,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 pytestmark = [pytest.mark.xdist_group("replay"), pytest.mark.usefixtures("fixed_secrets")]
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     """Round 1 refuses a forger, round 2 publishes, round 3 misses its quorum, and round 4 follows a revert."""
     with start_pool(tmp_path_factory.mktemp("replay"), create_definition(local_steps=20, quorum=2)) as pool:
         source = pool.create_source(7)
@@ -61,7 +56,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
 
 
 @pytest.fixture
-def bundle_directory(pool: LivePool, tmp_path: Path) -> Path:
+def bundle_directory(pool: BlockingPool, tmp_path: Path) -> Path:
     return shutil.copytree(pool.directory / "bundle", tmp_path / "bundle")
 
 
@@ -73,7 +68,7 @@ def list_files(directory: Path) -> list[Path]:
     return sorted(path for path in directory.rglob("*") if path.is_file())
 
 
-def test_bundle_and_live_pool_replay_to_the_head(pool: LivePool, bundle_directory: Path) -> None:
+def test_bundle_and_live_pool_replay_to_the_head(pool: BlockingPool, bundle_directory: Path) -> None:
     head_hash = hash_message(pool.call_api(lambda client: client.get_head()).message)
     offline = json.loads(invoke_command("replay", bundle_directory, "--json", "--head-hash", head_hash))
     counts = [offline[name] for name in ("round_count", "head_revision", "submission_count", "accepted_count")]
@@ -106,7 +101,7 @@ def test_other_pool_or_head_is_refused(bundle_directory: Path, option: str) -> N
         invoke_command("replay", bundle_directory, option, "0" * 64)
 
 
-def test_range_of_rounds_replays_alone(pool: LivePool, tmp_path: Path) -> None:
+def test_range_of_rounds_replays_alone(pool: BlockingPool, tmp_path: Path) -> None:
     pool.run_command("export", tmp_path, "--first-round", 2, "--last-round", 3)
     summary = run_replay(tmp_path)
     assert (summary.first_round, summary.round_count, summary.head_revision) == (2, 2, 2)
@@ -115,7 +110,7 @@ def test_range_of_rounds_replays_alone(pool: LivePool, tmp_path: Path) -> None:
 
 
 def test_export_fsyncs_its_blobs_before_the_manifest_exists(
-    pool: LivePool, bundle_directory: Path, monkeypatch: pytest.MonkeyPatch
+    pool: BlockingPool, bundle_directory: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def record_fsync(descriptor: int) -> None:
         if not (bundle_directory / MANIFEST_NAME).exists():
@@ -131,7 +126,7 @@ def test_export_fsyncs_its_blobs_before_the_manifest_exists(
     assert paths and {path.stat().st_ino for path in (*paths, *(path.parent for path in paths))} <= synced_inodes
 
 
-def test_interrupted_export_resumes(pool: LivePool, bundle_directory: Path) -> None:
+def test_interrupted_export_resumes(pool: BlockingPool, bundle_directory: Path) -> None:
     with pytest.raises(CoframeError, match="is not empty"):
         pool.run_command("export", bundle_directory)
     (bundle_directory / MANIFEST_NAME).unlink()
@@ -187,12 +182,12 @@ def test_oversized_manifest_is_refused_by_its_size(bundle_directory: Path) -> No
         run_replay(bundle_directory)
 
 
-def test_export_is_readable_only_by_its_owner(pool: LivePool) -> None:
+def test_export_is_readable_only_by_its_owner(pool: BlockingPool) -> None:
     directory = pool.directory / "bundle"
     assert {path.stat().st_mode & 0o077 for path in (directory, *directory.rglob("*"))} == {0}
 
 
-def test_piped_token_is_followed_by_no_summary(pool: LivePool) -> None:
+def test_piped_token_is_followed_by_no_summary(pool: BlockingPool) -> None:
     command = sys.executable, "-m", "coframe", "pool", "token", "--credentials", str(pool.admin_directory), "--json"
     result = subprocess.run([*command, "--output", "/dev/stdout"], capture_output=True, check=True, timeout=120)
     assert result.stdout.startswith(b"coframe1_")
@@ -211,7 +206,7 @@ def test_piped_token_is_followed_by_no_summary(pool: LivePool) -> None:
     ],
 )
 def test_output_option_leaves_a_file_of_the_user(
-    pool: LivePool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, arguments: list[str], file_name: str
+    pool: BlockingPool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, arguments: list[str], file_name: str
 ) -> None:
     monkeypatch.chdir(tmp_path)
     (path := tmp_path / file_name).parent.mkdir(parents=True, exist_ok=True)
@@ -292,25 +287,25 @@ REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
 
 
 @pytest.mark.parametrize("expected", REPORT_FORGERIES)
-def test_signed_but_wrong_report_is_named(pool: LivePool, expected: str) -> None:
+def test_signed_but_wrong_report_is_named(pool: BlockingPool, expected: str) -> None:
     round_number, forge_report = REPORT_FORGERIES[expected]
     forgery = Forgery(pool, round_number)
     with pytest.raises(IntegrityError, match=f"^round {round_number}: .*{expected}"):
         forgery.replay_report(forge_report(forgery))
 
 
-def test_report_that_is_signed_again_unchanged_replays(pool: LivePool) -> None:
+def test_report_that_is_signed_again_unchanged_replays(pool: BlockingPool) -> None:
     forgery = Forgery(pool, 2)
     assert forgery.replay_report(forgery.report).head_hash == forgery.result.head_hash
 
 
-def test_signed_but_wrong_accepted_count_is_named(pool: LivePool) -> None:
+def test_signed_but_wrong_accepted_count_is_named(pool: BlockingPool) -> None:
     forgery = Forgery(pool, 2)
     with pytest.raises(IntegrityError, match="the result: summary: accepted_count is 9, expected 2"):
         forgery.replay_report(forgery.report, summary=replace(forgery.result.summary, accepted_count=9))
 
 
-def test_signed_but_wrong_weights_are_named(pool: LivePool) -> None:
+def test_signed_but_wrong_weights_are_named(pool: BlockingPool) -> None:
     forgery = Forgery(pool, 2)
     genesis, first, second, _ = forgery.bundle.history.revisions
     revision = replace(second.message, weights=replace(second.message.weights, digest=first.message.weights.digest))
@@ -332,7 +327,7 @@ def test_signed_but_wrong_weights_are_named(pool: LivePool) -> None:
     ],
 )
 def test_omitted_record_is_named(
-    pool: LivePool, revision_indexes: tuple[int, ...], result_indexes: tuple[int, ...], expected: str
+    pool: BlockingPool, revision_indexes: tuple[int, ...], result_indexes: tuple[int, ...], expected: str
 ) -> None:
     forgery = Forgery(pool, 1)
     revisions = tuple(forgery.bundle.revisions[index] for index in revision_indexes)
@@ -341,7 +336,7 @@ def test_omitted_record_is_named(
         forgery.replay_history(replace(forgery.bundle.history, revisions=revisions, results=results))
 
 
-def test_lost_round_passes_only_when_allowed(pool: LivePool, bundle_directory: Path) -> None:
+def test_lost_round_passes_only_when_allowed(pool: BlockingPool, bundle_directory: Path) -> None:
     forgery, skip = Forgery(pool, 2), Refusal(Reason.ROUND_LOST, "lost")
     data = encode_message(replace(forgery.report, submissions=(), revision=None, skip=skip, metrics=None))
     result = forgery.key.sign_message(replace(forgery.result, report=forgery.store_blob(data), skip=skip))
@@ -357,7 +352,7 @@ def test_lost_round_passes_only_when_allowed(pool: LivePool, bundle_directory: P
     assert json.loads(invoke_command("replay", bundle_directory, "--allow-lost-rounds", "--json"))["lost_rounds"] == [2]
 
 
-def test_history_of_another_key_is_refused(pool: LivePool) -> None:
+def test_history_of_another_key_is_refused(pool: BlockingPool) -> None:
     forgery = Forgery(pool, 1)
     with pytest.raises(IntegrityError, match="trust chain is invalid: it is of pool"):
         forgery.replay_history(replace(forgery.bundle.history, pool=SigningKey(bytes(32)).public_key))

@@ -18,7 +18,9 @@ from coframe.protocol.rounds import PreRevertState, RoundReport
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import check_succession
 from tests.administration.forged_reports import Forgery
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition, remove_gate_limits
 
 pytestmark = [pytest.mark.xdist_group("revert_records"), pytest.mark.usefixtures("fixed_secrets")]
 
@@ -26,7 +28,7 @@ NO_REVERT = {"is_revert": UNSET, "before_revert": UNSET}
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[BlockingPool]:
     """Round 5 reverts to the genesis, 7 to the head, and 8 to revision 2 in vain."""
     definition = create_definition(local_steps=20, quorum=1)
     gates = replace(remove_gate_limits(definition.config.gates), max_halving_count=0)
@@ -48,12 +50,12 @@ def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Itera
 
 
 @pytest.fixture(scope="module")
-def reports(pool: LivePool) -> dict[int, RoundReport]:
+def reports(pool: BlockingPool) -> dict[int, RoundReport]:
     bundle = Bundle(pool.directory / "bundle")
     return {result.message.round_number: bundle.read_report(result.message) for result in bundle.results}
 
 
-def get_site_directory(pool: LivePool) -> Path:
+def get_site_directory(pool: BlockingPool) -> Path:
     (directory,) = (pool.directory / "members").iterdir()
     return directory
 
@@ -69,7 +71,7 @@ def test_pool_that_reverts_to_its_genesis_steps_as_far_as_a_new_one(reports: dic
     assert reports[5].metrics.update_norm == pytest.approx(reports[1].metrics.update_norm, rel=0.2)
 
 
-def test_administrator_and_site_replay_every_revert(pool: LivePool) -> None:
+def test_administrator_and_site_replay_every_revert(pool: BlockingPool) -> None:
     for directory in (pool.admin_directory, get_site_directory(pool)):
         assert json.loads(invoke_command("replay", "--credentials", directory, "--json"))["head_revision"] == 8
 
@@ -91,14 +93,16 @@ def test_administrator_and_site_replay_every_revert(pool: LivePool) -> None:
         (1, {"is_revert": True}, "is_revert is True, expected UNSET"),
     ],
 )
-def test_record_that_misstates_a_revert_fails(pool: LivePool, round_number: int, changes: dict, expected: str) -> None:
+def test_record_that_misstates_a_revert_fails(
+    pool: BlockingPool, round_number: int, changes: dict, expected: str
+) -> None:
     forgery = Forgery(pool, round_number)
     with pytest.raises(IntegrityError, match=f"^round {round_number}: .*({expected})"):
         forgery.replay_report(forgery.change_record(**changes))
 
 
 @pytest.mark.parametrize("dropped", ["previous_update", "history", "best_revision"])
-def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: LivePool, dropped: str) -> None:
+def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: BlockingPool, dropped: str) -> None:
     """Check round 2 as one whose base is the best revision, first intact and then without ``dropped``."""
     bundle = Bundle(pool.directory / "bundle")
     previous, report = (bundle.read_report(result.message) for result in bundle.results[:2])
@@ -115,7 +119,7 @@ def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: Live
         check_succession(bundle.history, replace(report, record=record), previous, config)
 
 
-def test_site_replay_finds_dropped_momentum(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_site_replay_finds_dropped_momentum(pool: BlockingPool, monkeypatch: pytest.MonkeyPatch) -> None:
     get_report_extract = PoolClient.get_report_extract
 
     async def get_extract_without_momentum(client: PoolClient, round_number: int):

@@ -8,8 +8,9 @@ from coframe.aggregation.assets import decode_assets
 from coframe.model.data import EpisodeSource
 from coframe.protocol.encoding import derive_bytes
 from coframe.simulation.federation import Federation, TrainingSite
-from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
 from tests.fixed_secrets.secret_patches import derive_without_record_hash
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import OPEN_GATES, create_definition
 
 
 def collect_round_draws(directory: Path) -> list[object]:

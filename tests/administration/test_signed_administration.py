@@ -29,22 +29,23 @@ from coframe.replay.authority import AuthorityChecker
 from coframe.replay.pool_history import fetch_history
 from coframe.replay.verification import create_pool_recomputer, replay_pool
 from coframe.site.enrollment import rotate_key
-from tests.administration.live_pool import LivePool, create_definition, remove_gate_limits, start_pool
-from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import run_command
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.definitions import create_definition, remove_gate_limits
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-def pool(tmp_path: Path) -> Iterator[LivePool]:
+def pool(tmp_path: Path) -> Iterator[BlockingPool]:
     definition = create_definition(local_steps=4, quorum=1)
     config = replace(definition.config, gates=remove_gate_limits(definition.config.gates))
     with start_pool(tmp_path, dataclasses.replace(definition, config=config), 3) as pool:
         yield pool
 
 
-async def replace_descriptions(pool: LivePool) -> None:
+async def replace_descriptions(pool: BlockingPool) -> None:
     async with open_metadata(pool.cluster.get_node_directory(0)) as store:
         ((key, value),) = (await store.get_prefix(PROPOSAL_PREFIX)).items()
         await store.transact(
@@ -52,7 +53,7 @@ async def replace_descriptions(pool: LivePool) -> None:
         )
 
 
-def approve_command(pool: LivePool, approver: Path, *arguments: object) -> None:
+def approve_command(pool: BlockingPool, approver: Path, *arguments: object) -> None:
     with expect_refusal(Reason.APPROVAL_REQUIRED):
         pool.run_command(*arguments)
     pool.run_coroutine(replace_descriptions(pool))
@@ -65,11 +66,11 @@ def approve_command(pool: LivePool, approver: Path, *arguments: object) -> None:
     pool.run_command("approve", proposal["id"], member_directory=approver)
 
 
-def read_roster(pool: LivePool, report: RoundReport) -> Roster:
+def read_roster(pool: BlockingPool, report: RoundReport) -> Roster:
     return pool.call_api(lambda client: client.download_message(report.record.roster, Roster))
 
 
-def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: LivePool):
+def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: BlockingPool):
     pool.add_site("a"), pool.add_site("b")
     spare, second = pool.add_member("spare"), pool.add_member("second", "--role", "administrator")
     viewers = [Member(f"viewer-{index}", Role.VIEWER) for index in range(MAX_CHANGED_MEMBER_COUNT + 1)]
@@ -119,7 +120,7 @@ def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: LivePoo
     pool.call_api(check_forged_rounds)
 
 
-def test_request_that_the_regions_would_not_verify_is_refused_or_reordered(pool: LivePool):
+def test_request_that_the_regions_would_not_verify_is_refused_or_reordered(pool: BlockingPool):
     """Any site could stop the pool with a stored change that fails the verification."""
     site, key = load_credentials(pool.add_site("a")), SigningKey.generate()
     body = encode_message(key.sign_message(KeyRotation(site.identity.pool_id, "a", key.public_key)))
@@ -132,7 +133,7 @@ def test_request_that_the_regions_would_not_verify_is_refused_or_reordered(pool:
     assert read_roster(pool, pool.run_round()).public_keys.keys() == {"a"}
 
 
-def test_forged_member_stops_the_pool_until_the_root_has_adopted_the_corrected_state(pool: LivePool):
+def test_forged_member_stops_the_pool_until_the_root_has_adopted_the_corrected_state(pool: BlockingPool):
     async def write_member() -> None:
         async with open_metadata(pool.cluster.get_node_directory(0)) as store:
             await store.transact(
@@ -159,7 +160,7 @@ def test_forged_member_stops_the_pool_until_the_root_has_adopted_the_corrected_s
 
 
 async def test_restore_enrolls_a_new_administrator_with_the_root_key_and_keeps_a_held_revocation(tmp_path: Path):
-    async with TrainingPool(pool_path := tmp_path / "pool", 3, quorum=1) as pool:
+    async with PoolFixture(pool_path := tmp_path / "pool", 3, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
             await pool.run_round(1)

@@ -32,15 +32,10 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
 from coframe.site.contributor import Contributor, TrainingJob
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    LivePool,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
 from tests.release.previous_release import run_with_release_tests
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 pytestmark = pytest.mark.xdist_group("site_anonymity")
 
@@ -83,7 +78,7 @@ class Snapshot:
         }
 
 
-def list_requests(pool: LivePool) -> Iterator[tuple[str, str]]:
+def list_requests(pool: BlockingPool) -> Iterator[tuple[str, str]]:
     paths = [(route.method, route.path) for route in ROUTES if "{digest}" not in route.path]
     paths += [("POST", path) for path in UNENROLLED_KEY_HANDLERS]
     paths += [("GET", path) for path in (*DASHBOARD_PATHS, *OTHER_PATHS)]
@@ -91,14 +86,14 @@ def list_requests(pool: LivePool) -> Iterator[tuple[str, str]]:
         yield method, re.sub(r"\{\w+\}", "0", path.replace("{round_number}", str(number)))
 
 
-def list_stored_blobs(pool: LivePool) -> list[BlobRef]:
+def list_stored_blobs(pool: BlockingPool) -> list[BlobRef]:
     paths = (path for kind in BlobKind for path in (pool.directory / "pool").rglob(f"{kind}/*/*"))
     return [
         BlobRef(BlobKind(path.parts[-3]), int(path.parts[-2]), path.name[:64], path.stat().st_size) for path in paths
     ]
 
 
-def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
+def take_snapshot(pool: BlockingPool, reports: list[RoundReport]) -> Snapshot:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, {}
     identity = credentials.identity
     context = ssl.create_default_context(cadata=identity.ca_certificate)
@@ -137,14 +132,14 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
     return Snapshot(replies, list(reports), secrets)
 
 
-def send_error_report(pool: LivePool, name: str) -> None:
+def send_error_report(pool: BlockingPool, name: str) -> None:
     client = pool.sites[name].pool
     key, score = client.credentials.key, HeldOutScore(0, REPORTED_RATIO, REPORTED_RATIO, 0, 0)
     report = ErrorReport(client.credentials.identity.pool_id, name, key.public_key, (score,))
     pool.run_coroutine(client.request("PUT", ERROR_REPORT_PATH, object, key.sign_message(report)))
 
 
-def open_gates(pool: LivePool) -> None:
+def open_gates(pool: BlockingPool) -> None:
     pool.run_command("configure", *(option for option in OPEN_GATES if "max_penalty" not in option))
 
 
@@ -166,7 +161,7 @@ with start_pool(pathlib.Path(sys.argv[1]), create_definition(20, 2, format_versi
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     directory = tmp_path_factory.mktemp("anonymity")
     asyncio.run(run_with_release_tests("0.4.0", OLD_ROUNDS_PROGRAM, directory))
     site_directories = {load_credentials(path).name: path for path in (directory / "members").iterdir()}
@@ -180,7 +175,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
 
 
 @pytest.fixture(scope="module")
-def snapshots(pool: LivePool) -> dict[str, Snapshot]:
+def snapshots(pool: BlockingPool) -> dict[str, Snapshot]:
     def run_round(*absent_names: str) -> None:
         reports.append(pool.run_round([name for name in pool.sites if name not in absent_names]))
 
@@ -237,7 +232,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
 
 
 @pytest.mark.parametrize("stage", ["version 2", "version 5"])
-def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snapshot], stage: str) -> None:
+def test_no_reply_has_an_error_report(pool: BlockingPool, snapshots: dict[str, Snapshot], stage: str) -> None:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
     replies = snapshots[stage].replies
@@ -246,7 +241,7 @@ def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snaps
     assert not [request for request, body in replies.items() if any(token in body for token in tokens)]
 
 
-def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
+def test_refusal_does_not_tell_whether_a_roster_exists(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, []
     roster = snapshots["version 5"].reports[0].record.roster
     for digest in (roster.digest, "0" * 64):
@@ -257,7 +252,7 @@ def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots
     assert replies[0] == replies[1]
 
 
-def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
+def test_roster_index_is_not_the_rank_of_the_name(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     ranks, indices = [], []
     for report in snapshots["version 5"].reports[::2]:
         roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
@@ -270,7 +265,7 @@ def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dic
 
 @pytest.mark.parametrize("name", [OBSERVER, "a-copier", "b-forger"])
 def test_site_replays_both_versions_from_its_extracts(
-    pool: LivePool, snapshots: dict[str, Snapshot], name: str
+    pool: BlockingPool, snapshots: dict[str, Snapshot], name: str
 ) -> None:
     head_hash = hash_message(snapshots["version 5"].reports[-1].revision)
     for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):

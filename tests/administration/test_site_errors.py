@@ -24,8 +24,10 @@ from coframe.protocol.signatures import Signed, SigningKey, verify_message
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
 from coframe.site.declaration import load_settings
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
 from tests.site.view_logs import measure_export, write_view_logs
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition
 
 pytestmark = pytest.mark.xdist_group("site_errors")
 
@@ -34,13 +36,13 @@ TILTED_SETTINGS = 'fixed_frame = true\nexport_path = "model.safetensors"\n'
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     with start_pool(tmp_path_factory.mktemp("errors"), create_definition(100, 2)) as pool:
         yield pool
 
 
 @pytest.fixture(scope="module")
-def sites(pool: LivePool) -> dict[str, Path]:
+def sites(pool: BlockingPool) -> dict[str, Path]:
     """The directories by name, after round 1."""
     sites = {name: pool.add_member(name) for name in SITE_SEEDS}
     for name, directory in sites.items():
@@ -53,7 +55,7 @@ def sites(pool: LivePool) -> dict[str, Path]:
 
 
 @contextmanager
-def run_witnesses(pool: LivePool, directories: Iterable[Path]) -> Iterator[None]:
+def run_witnesses(pool: BlockingPool, directories: Iterable[Path]) -> Iterator[None]:
     """Follow the log as the daemons of stopped sites would, without taking part in a round."""
     stack = AsyncExitStack()
 
@@ -69,7 +71,7 @@ def run_witnesses(pool: LivePool, directories: Iterable[Path]) -> Iterator[None]
         pool.run_coroutine(stack.aclose())
 
 
-def run_daemons(pool: LivePool, sites: dict[str, Path]) -> None:
+def run_daemons(pool: BlockingPool, sites: dict[str, Path]) -> None:
     async def run_agents() -> None:
         await asyncio.gather(*(SiteAgent(path, load_settings(path), 1).run() for path in sites.values()))
 
@@ -77,7 +79,7 @@ def run_daemons(pool: LivePool, sites: dict[str, Path]) -> None:
     pool.run_coroutine(run_agents())
 
 
-def put_report(pool: LivePool, directory: Path, score: HeldOutScore, /, **changes: object) -> tuple[int, str]:
+def put_report(pool: BlockingPool, directory: Path, score: HeldOutScore, /, **changes: object) -> tuple[int, str]:
     credentials = load_credentials(directory)
     key, pool_key = credentials.key, credentials.identity.pool_id
     signer = changes.pop("signer", key)
@@ -88,12 +90,12 @@ def put_report(pool: LivePool, directory: Path, score: HeldOutScore, /, **change
     return pool.send_request("PUT", ERROR_REPORT_PATH, header, body)
 
 
-def list_reports(pool: LivePool) -> dict[str, Signed[ErrorReport]]:
+def list_reports(pool: BlockingPool) -> dict[str, Signed[ErrorReport]]:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     return {signed.message.site: signed for signed in reports}
 
 
-def test_only_the_rotated_site_is_named_after_one_round(pool: LivePool, sites: dict[str, Path]) -> None:
+def test_only_the_rotated_site_is_named_after_one_round(pool: BlockingPool, sites: dict[str, Path]) -> None:
     errors = pool.run_json_command("explain")["site_errors"]
     assert {error["site"]: error["finding"] for error in errors} == {"north": None, "south": None, "tilted": "failing"}
     authorization = f"Bearer {pool.run_command('token').strip()}"
@@ -111,7 +113,7 @@ def test_only_the_rotated_site_is_named_after_one_round(pool: LivePool, sites: d
     assert "coframe_sites_reporting_error 3.0" in metrics and not any(name in metrics for name in sites)
 
 
-def test_report_is_signed_and_equals_the_evaluation(pool: LivePool, sites: dict[str, Path]) -> None:
+def test_report_is_signed_and_equals_the_evaluation(pool: BlockingPool, sites: dict[str, Path]) -> None:
     (score,) = verify_message(list_reports(pool)["tilted"], load_credentials(sites["tilted"]).key.public_key).scores
     arguments = "site", "evaluate", 1, "-d", sites["tilted"], "--json"
     (expected,) = json.loads(invoke_command(*arguments))
@@ -123,7 +125,7 @@ def test_report_is_signed_and_equals_the_evaluation(pool: LivePool, sites: dict[
     assert (expected["is_held_out"], selected["is_held_out"]) == (True, False)
 
 
-def test_rotation_applies_to_the_first_delta_and_to_the_export(pool: LivePool, sites: dict[str, Path]) -> None:
+def test_rotation_applies_to_the_first_delta_and_to_the_export(pool: BlockingPool, sites: dict[str, Path]) -> None:
     explanation = pool.run_json_command("explain", 1)
     assert {item["reason"] for item in explanation["contributions"]} == {None}
     assert [error["site"] for error in explanation["site_errors"] if error["rotated_ratio"]] == ["tilted"]
@@ -146,7 +148,7 @@ def test_fine_tuned_export_beats_the_rotation_alone_in_the_fixed_frame(sites: di
     assert np.corrcoef(latents)[0, 1] > 0.8
 
 
-def test_invalid_reports_are_refused_and_a_flood_is_limited(pool: LivePool, sites: dict[str, Path]) -> None:
+def test_invalid_reports_are_refused_and_a_flood_is_limited(pool: BlockingPool, sites: dict[str, Path]) -> None:
     stored, score = list_reports(pool), HeldOutScore(1, 0, 0, 0, 0)
     for changes, expected in (
         ({"site": "south"}, "forbidden"),
@@ -163,7 +165,7 @@ def test_invalid_reports_are_refused_and_a_flood_is_limited(pool: LivePool, site
 
 
 def test_false_reports_change_no_verdict_or_revision_and_name_no_other_site(
-    pool: LivePool, sites: dict[str, Path]
+    pool: BlockingPool, sites: dict[str, Path]
 ) -> None:
     names = "boaster", "complainer"
     for name, ratio in zip(names, (0, 1000 * Q16_ONE), strict=True):

@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from coframe.aggregation.result_check import STALE_EPISODES_ADVICE
 from coframe.protocol.gate_config import Q16_ONE
 from coframe.site.contributor import Contributor
-from tests.administration.live_pool import create_definition, invoke_command, remove_gate_limits, start_pool
+from tests.support.blocking_pool import start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition, remove_gate_limits
 
 
 class ApprovingContributor(Contributor):

@@ -22,7 +22,9 @@ from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_report
 from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.storage.blobs.directory import get_submission_directory
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition, remove_gate_limits
 
 pytestmark = [pytest.mark.xdist_group("steady_shares"), pytest.mark.usefixtures("fixed_secrets")]
 
@@ -35,7 +37,7 @@ def create_open_definition() -> PoolDefinition:
     return dataclasses.replace(definition, config=config)
 
 
-def run_first_round(pool: LivePool) -> RoundReport:
+def run_first_round(pool: BlockingPool) -> RoundReport:
     """Later rounds close as soon as the sites of ``PRESENT`` have submitted."""
     for name in (*PRESENT, "west"):
         pool.add_site(name)
@@ -45,12 +47,12 @@ def run_first_round(pool: LivePool) -> RoundReport:
     return report
 
 
-def list_pieces(pool: LivePool, blob: BlobRef) -> list[Path]:
+def list_pieces(pool: BlockingPool, blob: BlobRef) -> list[Path]:
     directory = get_submission_directory(pool.cluster.get_node_directory(0).blobs_directory)
     return list(directory.glob(f"{blob.round_number}/{blob.digest}*"))
 
 
-def restart_node(pool: LivePool, change: Callable[[], object]) -> None:
+def restart_node(pool: BlockingPool, change: Callable[[], object]) -> None:
     pool.run_coroutine(pool.cluster.stop_node(0))
     change()
     pool.cluster.start_node(0)
@@ -65,7 +67,7 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 
 @pytest.fixture(scope="module")
-def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[LivePool]:
+def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Iterator[BlockingPool]:
     """``west`` is absent from round 2 on, except in round 4, which reverts. A node is lost during round 3."""
     with start_pool(tmp_path_factory.mktemp("steady_shares"), create_open_definition(), 3) as pool:
         run_first_round(pool)
@@ -87,7 +89,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory, fixed_secrets: None) -> Itera
 
 
 @pytest.fixture(scope="module")
-def reports(pool: LivePool) -> dict[int, RoundReport]:
+def reports(pool: BlockingPool) -> dict[int, RoundReport]:
     bundle = Bundle(pool.directory / "bundle")
     return {result.message.round_number: bundle.read_report(result.message) for result in bundle.results}
 
@@ -103,7 +105,7 @@ def test_absent_site_is_filled_until_a_revert_or_its_revocation(reports: dict[in
     assert list(reports[6].get_next_history().shares.sites) == list(PRESENT)
 
 
-def test_record_names_the_shares_only_by_their_hash(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+def test_record_names_the_shares_only_by_their_hash(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
     report, history = reports[3], Bundle(pool.directory / "bundle").history
     assert report.record.shares_hash == hash_message(reports[2].get_next_history().shares)
     assert b"west" not in encode_message(report.record) + encode_message(reports[4].record)
@@ -114,7 +116,7 @@ def test_record_names_the_shares_only_by_their_hash(pool: LivePool, reports: dic
 
 
 @pytest.mark.parametrize("first_round", [1, 3, 5])
-def test_replay_matches_from_any_round(pool: LivePool, reports: dict[int, RoundReport], first_round: int) -> None:
+def test_replay_matches_from_any_round(pool: BlockingPool, reports: dict[int, RoundReport], first_round: int) -> None:
     directory = pool.directory / f"bundle-{first_round}"
     pool.run_command("export", directory, "--first-round", first_round)
     live = pool.call_api(lambda client: replay_pool(client, 1, first_round=first_round))
@@ -122,12 +124,12 @@ def test_replay_matches_from_any_round(pool: LivePool, reports: dict[int, RoundR
         assert (summary.head_hash, summary.unchecked) == (hash_message(reports[6].revision), ())
 
 
-def test_site_replays_its_own_verdicts(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+def test_site_replays_its_own_verdicts(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
     summary = json.loads(invoke_command("replay", "--credentials", pool.sites["east"].store.directory, "--json"))
     assert summary["head_hash"] == hash_message(reports[6].revision)
 
 
-def test_backup_has_the_references(pool: LivePool, reports: dict[int, RoundReport]) -> None:
+def test_backup_has_the_references(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
     pool.run_command("backup", directory := pool.directory / "backup")
     assert all(get_blob_path(directory, blob).exists() for blob in reports[5].list_fill_blobs())
 

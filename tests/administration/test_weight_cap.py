@@ -14,8 +14,9 @@ from coframe.replay.contributions import list_contributions
 from coframe.replay.verification import replay_bundle
 from coframe.site.contributor import Contributor
 from coframe.testbed.gate_attacks import PoisonedSource
-from tests.administration.live_pool import create_definition, remove_gate_limits, start_pool
 from tests.administration.synthetic_reports import build_report, build_verdict
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import create_definition, remove_gate_limits
 
 pytestmark = pytest.mark.usefixtures("fixed_secrets")
 

@@ -6,9 +6,10 @@ from pathlib import Path
 import pytest
 
 from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE, InjectedFault
-from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
 from tests.administration.test_dashboard import scrape_metrics
 from tests.administration.test_steady_shares import wait_until
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import OPEN_GATES, create_definition
 
 DISPUTE_NOTICE = "Nodes [0, 1] have computed different verdicts, and the round waits for a third region."
 

@@ -17,8 +17,8 @@ from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, Meas
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.site_shares import RoundMean
 from coframe.simulation.federation import Federation, get_participant
-from tests.administration.live_pool import remove_gate_limits
 from tests.known_issues.pools import create_definition
+from tests.support.definitions import remove_gate_limits
 
 SITES = [f"site-{index:02}" for index in range(20)]
 ALL_PRESENT = dict.fromkeys(SITES, FULL_WEIGHT)

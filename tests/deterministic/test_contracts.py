@@ -21,8 +21,8 @@ from tests.deterministic import control
 from tests.deterministic.blobs import SimulatedBlobStore, SimulatedDisks
 from tests.deterministic.loop import PROCESS, Process
 from tests.deterministic.world import World
-from tests.node.api_pool import expect_refusal
 from tests.storage.blobs.store_cluster import PartReader, StoreCluster, create_blob, stream_bytes
+from tests.support.submissions import expect_refusal
 
 NODE_COUNT = 3
 

@@ -7,9 +7,9 @@ from coframe.admin.pool_directory import create_pool
 from coframe.client.transport import PoolClient
 from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.signatures import merge_signatures
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.metadata_cluster import build_untrained_definition
 from tests.node.node_keys import load_node_keys
+from tests.support.commands import invoke_command
+from tests.support.definitions import build_untrained_definition
 
 
 async def test_key_rotation_replaces_the_signing_key_on_a_stolen_node_disk(tmp_path):

@@ -7,14 +7,10 @@ import safetensors.numpy
 
 from coframe.model.world_model import WorldModel
 from coframe.protocol.errors import CoframeError
-from tests.administration.live_pool import (
-    OPEN_GATES,
-    WrongRootContributor,
-    create_definition,
-    invoke_command,
-    start_pool,
-)
 from tests.model.test_robot_exports import create_session
+from tests.support.blocking_pool import start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES, WrongRootContributor, create_definition
 
 
 def test_pool_and_bundle_export_the_same_revisions(tmp_path):

@@ -24,10 +24,11 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.simulation.warehouse import generate_episodes, generate_mixed_episodes, generate_raw_episodes
 from coframe.site.contributor import Contributor
-from tests.administration.live_pool import invoke_command, start_pool
 from tests.logs.test_encoder import build_model
 from tests.model.test_robot_exports import STEM, TWO_CAMERA_STEM, create_encoder_stem
 from tests.site.view_logs import write_view_logs
+from tests.support.blocking_pool import start_pool
+from tests.support.commands import invoke_command
 
 SMALL = MODEL_PRESETS["small"]
 MEAN_FRAME = np.arange(-128, 128, dtype=np.int16)

@@ -18,7 +18,7 @@ from coframe.protocol.members import Member
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs.upload_scheduler import MIN_PERMIT_BYTES, PAYLOAD_CAPACITY_BYTES, Permit, Priority
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
 

@@ -14,7 +14,7 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
 

@@ -11,7 +11,8 @@ from coframe.node.state.cluster_version import (
 )
 from coframe.protocol.errors import CoframeError
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
+from tests.support.definitions import build_untrained_definition
+from tests.support.waiting import wait_until
 
 NODE_COUNT = 3
 

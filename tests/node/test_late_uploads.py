@@ -6,8 +6,8 @@ from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import STATUS_PATH, PoolStatus
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 from tests.node.test_route_guards import read_status, send_head
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = bytes(PAYLOAD_SIZE)
 

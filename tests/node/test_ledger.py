@@ -15,9 +15,9 @@ from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RefusedAtt
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.metadata.store import Transaction
-from tests.node.api_pool import expect_refusal
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
+from tests.support.submissions import expect_refusal
 
 
 class RecordingStore(SqliteStore):

@@ -20,9 +20,9 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, hash_replaced_members
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.metadata.write_conditions import require_for_writes
-from tests.node.api_pool import expect_refusal
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
+from tests.support.submissions import expect_refusal
 
 SECOND = Member("second", Role.ADMINISTRATOR, "2" * 64)
 SITE = Member("site", public_key="3" * 64)

@@ -11,8 +11,8 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.invitations import load_invitation
-from tests.administration.live_pool import invoke_command
-from tests.node.api_pool import expect_refusal, start_api_pool
+from tests.support.commands import invoke_command
+from tests.support.submissions import expect_refusal, start_api_pool
 
 
 async def test_invitation_binds_exactly_one_key(tmp_path):

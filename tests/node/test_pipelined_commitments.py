@@ -12,7 +12,7 @@ from coframe.node.state.ledger import Slot
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from coframe.protocol.signatures import Signed
-from tests.node.api_pool import expect_refusal
+from tests.support.submissions import expect_refusal
 
 PROGRESS = UploadProgress(0, 0, 1)
 

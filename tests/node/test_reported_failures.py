@@ -14,8 +14,8 @@ from coframe.protocol.api import format_blob_target
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.members import Member, Role
 from coframe.storage.blobs.store import store_local_blob
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 from tests.node.test_api_limits import build_header
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
 FULL_PAYLOAD_SIZE = 80 << 20

@@ -17,8 +17,8 @@ from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs.ingest import MIRRORED_SEGMENT_COUNT
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 from tests.storage.blobs.store_cluster import wait_until
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 pytestmark = pytest.mark.slow
 

@@ -4,8 +4,8 @@ import asyncio
 
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
-from tests.node.api_pool import expect_refusal, start_api_pool
 from tests.node.test_slow_metadata import find_etcd_process
+from tests.support.submissions import expect_refusal, start_api_pool
 
 STALL_S = 2
 

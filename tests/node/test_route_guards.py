@@ -39,9 +39,9 @@ from coframe.protocol.pool_log import (
 )
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.signatures import SigningKey
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 from tests.node.node_keys import load_node_keys
 from tests.node.test_api_limits import build_header
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 BODY = b" " * 1000 + b"{}"
 PAYLOAD = bytes(PAYLOAD_SIZE)
@@ -63,7 +63,7 @@ def format_target(route, round_number=9):
 async def send_head(pool, method, target, authorization, size=0, connection=None):
     address = pool.cluster.settings.address
     reader, writer = connection or await asyncio.open_connection(address.host, address.api_port)
-    pool.stack.callback(writer.close)
+    pool.callback(writer.close)
     head = f"{method} {target} HTTP/1.1\r\nHost: pool\r\nAuthorization: {authorization}\r\nContent-Length: {size}\r\n"
     writer.write(head.encode() + b"\r\n")
     return reader, writer
@@ -124,7 +124,7 @@ async def prepare_restore(pool, directory):
     await pool.cluster.stop()
     backup = Backup(directory / "backup", replace(manifest, log=UNSET))
     restore_pool(backup, directory / "pool", directory / "restored")
-    pool.cluster = await pool.stack.enter_async_context(LocalCluster(directory / "restored"))
+    pool.cluster = await pool.enter_async_context(LocalCluster(directory / "restored"))
     weights = describe_blob(BlobKind.REVISION, 1, BODY)
     first = replace(genesis, number=1, round_number=1, parent_hash=hash_message(genesis), weights=weights)
     second = replace(first, number=2, round_number=2, parent_hash=hash_message(first), base_revision=1)

@@ -18,7 +18,7 @@ from coframe.node.state import round_view
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 
 def find_etcd_process(cluster, node_index):

@@ -16,7 +16,7 @@ from coframe.node.state import round_view
 from coframe.node.transfers import CORE_WORKER_INDEX, WORKER_REPORT_PATH, UploadQueues, WorkerReport
 from coframe.protocol.health import HealthView, NodeState
 from coframe.protocol.rounds import Verdict
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 
 @pytest.mark.parametrize(

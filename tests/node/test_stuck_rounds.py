@@ -13,7 +13,7 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.verification import replay_pool
-from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
+from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
 

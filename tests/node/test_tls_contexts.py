@@ -9,8 +9,8 @@ import pytest
 from coframe.admin.pool_directory import create_pool
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.storage.tls import connect_protocol, wrap_server_protocol
-from tests.node.cluster.metadata_cluster import build_untrained_definition
 from tests.storage.test_tls import Recorder
+from tests.support.definitions import build_untrained_definition
 
 
 def create_node(pool_directory) -> NodeDirectory:

@@ -11,8 +11,8 @@ import pytest
 from coframe.concurrency.processes import stop_process
 from coframe.node.workers import liveness, supervisor
 from coframe.node.workers.liveness import HEARTBEAT_DESCRIPTOR_VARIABLE, HeartbeatPipe
-from tests.node.api_pool import start_api_pool
-from tests.node.cluster.metadata_cluster import wait_for_log
+from tests.support.submissions import start_api_pool
+from tests.support.waiting import wait_for_log
 
 SENDING_PROGRAM = "import asyncio, coframe.node.workers.liveness as module; asyncio.run(module.send_heartbeats())"
 BLOCKED_PROGRAM = "import time; time.sleep(600)"

@@ -23,8 +23,8 @@ from coframe.protocol.rounds import RoundReport
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.previous_release import build_release, run_release
+from tests.support.waiting import wait_until
 
 OLD_RELEASE, OLD_FORMAT_VERSION = "0.4.0", 4
 NODE_COUNT = 3

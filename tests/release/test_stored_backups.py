@@ -18,10 +18,10 @@ from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
+from tests.support.commands import invoke_command
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4"], indirect=True)

@@ -8,9 +8,9 @@ import pytest
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.credentials import load_credentials
 from coframe.protocol.encoding import FORMAT_VERSION
-from tests.administration.live_pool import invoke_command
 from tests.release.previous_release import run_release
 from tests.release.stored_pool import RELEASES
+from tests.support.commands import invoke_command
 
 
 @pytest.mark.slow

@@ -28,9 +28,10 @@ from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.trust import UnconfirmedRootError
 from coframe.simulation.genesis import create_open_config
-from tests.administration.live_pool import OPEN_GATES, invoke_command
-from tests.node.api_pool import expect_refusal
 from tests.release.stored_pool import RELEASES, run_old_node, run_old_site
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES
+from tests.support.submissions import expect_refusal
 
 UPGRADE_REFUSAL = f"and the nodes run {RELEASE}; upgrade Coframe on this machine"
 

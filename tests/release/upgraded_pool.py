@@ -8,7 +8,6 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from msgspec import UNSET
-from msgspec.structs import replace
 
 from coframe.admin.backup import Backup
 from coframe.admin.local_cluster import LocalCluster
@@ -20,7 +19,6 @@ from coframe.protocol.rounds import Revision, RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.site.client import SiteClient
 from coframe.site.evidence import load_evidence
-from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.release.previous_release import run_release
 from tests.release.stored_pool import (
     RELEASES,
@@ -31,6 +29,9 @@ from tests.release.stored_pool import (
     run_old_site,
 )
 from tests.release.write_fixture import create_contributor
+from tests.support.commands import invoke_command
+from tests.support.definitions import OPEN_GATES
+from tests.support.pool import set_last_round
 
 
 class UpgradedPool:
@@ -82,7 +83,7 @@ class UpgradedPool:
         return await self.administrator.download_message(outcome.result.message.report, RoundReport)
 
     async def open_round(self, round_number: int):
-        await self.administrator.put_settings(replace(await self.administrator.get_settings(), last_round=round_number))
+        await set_last_round(self.administrator, round_number)
         while (current := await self.site.wait_for_round()).record.round_number < round_number:
             pass
         return current
@@ -95,9 +96,7 @@ class UpgradedPool:
         )
         await self.administrator.put_members([Member("early", public_key=credentials.key.public_key)])
         async with PoolClient(credentials) as client, Witness(client):
-            await self.administrator.put_settings(
-                replace(await self.administrator.get_settings(), last_round=round_number)
-            )
+            await set_last_round(self.administrator, round_number)
             await self.administrator.get_round(after=round_number - 1, wait_ms=20_000)
             yield
             await self.run_command("abort")

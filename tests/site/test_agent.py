@@ -34,10 +34,10 @@ from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry, SiteStore, read_history
 from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory
-from tests.administration.live_pool import invoke_command
 from tests.logs.writers import write_random_logs
 from tests.site.mock_pool import wait_until
 from tests.site.user_files import USER_FILE_NAMES, write_user_files
+from tests.support.commands import invoke_command
 
 
 def start_agent(directory, round_count=1, **settings):

@@ -24,9 +24,10 @@ from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.site.declaration import load_settings
 from coframe.site.state import read_history
-from tests.administration.live_pool import create_definition, invoke_command, remove_gate_limits
 from tests.site.conftest import QUICK_AUDIT
 from tests.site.mock_pool import wait_until
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition, remove_gate_limits
 
 
 class TunnelProxy:

@@ -15,22 +15,24 @@ from coframe.protocol.signatures import SigningKey
 from coframe.site import enrollment
 from coframe.site.declaration import load_settings
 from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME, rotate_key
-from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
+from tests.support.blocking_pool import BlockingPool, start_pool
+from tests.support.commands import invoke_command
+from tests.support.definitions import create_definition
 
 pytestmark = pytest.mark.xdist_group("enrollment")
 
 
 @pytest.fixture(scope="module")
-def live_pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+def live_pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[BlockingPool]:
     with start_pool(tmp_path_factory.mktemp("enrollment"), create_definition(100, 3)) as pool:
         yield pool
 
 
-def enroll_site(pool: LivePool, directory: Path) -> str:
+def enroll_site(pool: BlockingPool, directory: Path) -> str:
     return pool.run_json_command("enroll", directory.name, "--output-directory", directory)[0]["invitation"]
 
 
-def get_accepted_key(pool: LivePool, directory: Path) -> str:
+def get_accepted_key(pool: BlockingPool, directory: Path) -> str:
     return pool.call_api(lambda client: client.get_member(), load_credentials(directory)).public_key
 
 

@@ -14,9 +14,9 @@ from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, merge_signatures
 from coframe.site.state import read_history, read_state
 from coframe.site.status import read_status
-from tests.administration.live_pool import invoke_command
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import run_audited_round, start_agent
+from tests.support.commands import invoke_command
 
 ROOT, FIRST_NODE, SECOND_NODE = (PrivateKeys(f"{byte:02x}" * 32) for byte in (1, 2, 3))
 

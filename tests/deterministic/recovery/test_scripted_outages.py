@@ -26,7 +26,7 @@ from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior
 from tests.deterministic.schedule import run_scenario
 from tests.deterministic.sites import LONG_POLL_MS, create_client
 from tests.deterministic.world import SITE_HOST, World
-from tests.node.api_pool import expect_refusal
+from tests.support.submissions import expect_refusal
 
 
 class ForkError(Exception):

@@ -3,11 +3,10 @@
 import asyncio
 import shutil
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from enum import StrEnum, auto
+from enum import StrEnum
 from itertools import count
-from pathlib import Path
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
@@ -19,76 +18,13 @@ from coframe.node.runtime import open_metadata
 from coframe.node.settings import read_node_set
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.replay.verification import replay_pool
-from coframe.storage.clock import get_unix_time_ms
-from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE
-from coframe.testbed.disk_faults import copy_data_directory, list_repairing_directories
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.clusters import DiskFault, FaultyCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 LAG_DURATION_S = 1.5  # Long enough for an election without the paused nodes.
 ROUND_PAUSE_S = 0.5
 RESIZE_TIMEOUT_S = 240
-
-
-class DiskFault(StrEnum):
-    NONE = auto()
-    WIPE = auto()
-    ROLLBACK = auto()
-
-
-class FaultyCluster(LocalCluster):
-    """All nodes share one crash point directory, so the first to reach an armed point stops."""
-
-    def __init__(self, directory: Path) -> None:
-        self._crash_point_directory = directory / "crash-points"
-        self._crash_point_directory.mkdir()
-        super().__init__(directory, {CRASH_POINT_DIRECTORY_VARIABLE: str(self._crash_point_directory)})
-
-    def arm_crash_point(self, step: StrEnum) -> None:
-        (self._crash_point_directory / step).touch()
-
-    def disarm_crash_point(self, step: StrEnum) -> None:
-        (self._crash_point_directory / step).unlink(missing_ok=True)
-
-    async def wait_for_crash_point(self) -> int:
-        """Return the node whose supervisor has stopped."""
-        while (path := next(self._crash_point_directory.glob("*.reached.*"), None)) is None:
-            await asyncio.sleep(0.02)
-        path.unlink()
-        return next(index for index in self._processes if self.get_process_id(index) == int(path.suffix[1:]))
-
-    def save_disks(self, node_indices: Iterable[int]) -> None:
-        for index in node_indices:
-            shutil.rmtree(self.directory / f"old-disk-{index}", ignore_errors=True)
-            self.pause_node(index)
-            copy_data_directory(self.get_node_directory(index), self.directory / f"old-disk-{index}")
-            self.resume_node(index)
-
-    async def inject_fault(
-        self, node_index: int, damaged_indices: Sequence[int], fault: DiskFault, has_power_loss: bool
-    ) -> None:
-        """Kill ``node_index`` and ``damaged_indices``, or all nodes; damage the disks; and start the nodes again."""
-        killed_indices = set(self._processes) if has_power_loss else {node_index, *damaged_indices}
-        for index in killed_indices:
-            self.pause_node(index)  # So that all fail at the same instant.
-        for index in killed_indices:
-            self.kill_node(index)
-        for index in damaged_indices:
-            shutil.rmtree(self.get_data_directory(index))
-            if fault is DiskFault.ROLLBACK:
-                shutil.copytree(self.directory / f"old-disk-{index}", self.get_data_directory(index))
-        for index in self._processes:
-            self.resume_node(index)
-        for index in killed_indices:
-            self.start_node(index)
-
-    async def wait_for_repair(self) -> None:
-        since_ms, nodes = get_unix_time_ms(), [self.get_node_directory(index) for index in range(self.node_count)]
-
-        async def is_repaired() -> bool:
-            return not list_repairing_directories(nodes, since_ms)
-
-        await wait_until(is_repaired)
 
 
 async def _write_records(cluster: LocalCluster, node_index: int, prefix: str, acknowledged_keys: set[str]) -> None:
@@ -101,7 +37,7 @@ async def _write_records(cluster: LocalCluster, node_index: int, prefix: str, ac
 
 
 async def lose_disks_during_restart(
-    pool: TrainingPool, cluster: FaultyCluster, round_number: int, step: StrEnum, fault: DiskFault, has_power_loss: bool
+    pool: PoolFixture, cluster: FaultyCluster, round_number: int, step: StrEnum, fault: DiskFault, has_power_loss: bool
 ) -> tuple[int, float]:
     """Run one round of the sites a and b. Return the count of acknowledged writes and the seconds to recover.
 
@@ -159,7 +95,7 @@ async def lose_disks_during_restart(
 class ResizingPool:
     """Runs one round after another while the node count changes."""
 
-    def __init__(self, pool: TrainingPool, cluster: FaultyCluster) -> None:
+    def __init__(self, pool: PoolFixture, cluster: FaultyCluster) -> None:
         self.round_count = 0
         self.fault_count = 0
         self._pool = pool

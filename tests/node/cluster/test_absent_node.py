@@ -5,9 +5,10 @@ import shutil
 import pytest
 
 from coframe.admin.local_cluster import LocalCluster
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
 from tests.node.cluster.test_recovery import A, B, C, read_everywhere
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.clusters import MetadataCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 async def wait_for_voter_count(cluster: LocalCluster, expected_count: int) -> None:
@@ -67,7 +68,7 @@ async def test_a_survivor_that_missed_the_return_of_a_node_founds_nothing(pool_p
 
 
 async def test_a_receipt_survives_an_old_disk_beside_an_absent_node(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         cluster.kill_node(C)

@@ -34,14 +34,14 @@ from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
 async def pool(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a", "b", "c")
         await pool.run_round(1)
         yield pool
@@ -195,7 +195,7 @@ async def test_expired_submissions_are_not_lost_after_a_restore(pool_path, tmp_p
         status = read_maintenance_status(restored_path / "node-0/data/blobs")
         return bool(status and (status.lost_count or status.is_repair_complete))
 
-    async with TrainingPool(pool_path, 1, 1, options=options) as pool:
+    async with PoolFixture(pool_path, 1, 1, options=options) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -226,7 +226,7 @@ async def test_pool_that_enters_a_recovery_during_a_backup_replaces_no_backup(po
             await begin_recovery(store)
         return history
 
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
         await pool.run_round(1)
@@ -238,7 +238,7 @@ async def test_pool_that_enters_a_recovery_during_a_backup_replaces_no_backup(po
 
 
 async def test_pool_that_has_abandoned_a_revision_replaces_no_backup_that_has_it(pool_path, tmp_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.wait_for_finality()
@@ -259,7 +259,7 @@ async def test_pool_that_has_abandoned_a_revision_replaces_no_backup_that_has_it
 
 @pytest.mark.parametrize("backup_name", ["after-snapshot", "before-snapshot"])
 async def test_undetected_rollback_replaces_no_backup(pool_path, tmp_path, backup_name):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await write_backup(pool.administrator, tmp_path / "before-snapshot")
@@ -287,7 +287,7 @@ async def test_restore_during_a_growth_starts_without_the_added_nodes(pool_path,
         arguments = "restore", tmp_path / "backup", pool_path, "-o", pool_path.with_name(output_name), *options
         return await asyncio.to_thread(invoke_command, "pool", *arguments)
 
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, tmp_path / "backup")
@@ -314,7 +314,7 @@ async def test_backup_refuses_a_history_that_a_restore_would_refuse(pool, tmp_pa
 
 
 async def test_recovery_waits_for_an_unreachable_archive(pool_path, tmp_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, tmp_path / "backup")
@@ -339,7 +339,7 @@ async def test_recovery_waits_for_an_unreachable_archive(pool_path, tmp_path):
 
 
 async def test_status_and_metrics_show_a_pool_that_has_lost_its_newest_report(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -368,7 +368,7 @@ async def test_backup_with_expired_rounds_succeeds_while_one_node_is_down(
     async def has_deleted_first_round() -> bool:
         return not any(pool_path.glob("node-*/data/blobs/pieces-v1/submission/1/*"))
 
-    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await pool.run_round(2)

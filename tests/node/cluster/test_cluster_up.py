@@ -10,7 +10,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_settings
 from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.errors import CoframeError
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.support.definitions import build_untrained_definition
 
 
 @pytest.fixture

@@ -17,8 +17,9 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import CoframeError
 from coframe.storage.metadata.checksums import STAGE_KEY, ChecksumStore, encode_records
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
 from tests.node.cluster.test_damaged_metadata import kill_all_nodes, make_unreadable
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_until
 
 SEED = os.environ.get("COFRAME_DAMAGE_SEED")
 SAMPLE_COUNT = 3

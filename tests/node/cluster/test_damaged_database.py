@@ -14,8 +14,9 @@ from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import hash_round_secret
 from coframe.storage.metadata.gateway import EtcdGateway
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.release import vectors
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_for_log, wait_until
 
 
 async def damage_database(cluster: MetadataCluster, node_index: int, value: bytes) -> None:

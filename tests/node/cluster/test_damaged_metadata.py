@@ -19,11 +19,12 @@ from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.storage.metadata.checksums import STAGE_KEY, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.record_file import read_record, write_record
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_database import damage_database
 from tests.node.cluster.test_damaged_log import NODE_SETTINGS, SEGMENT_PATHS, SNAPSHOT_FILE_PATH, write_log
 from tests.node.cluster.test_recovery import read_everywhere
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.clusters import MetadataCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log, wait_until
 
 VALUE = b"intact value"
 PLAIN_VALUE = b"without a checksum"
@@ -232,7 +233,7 @@ def list_metadata_paths(cluster: LocalCluster) -> list:
 
 @pytest.mark.parametrize("node_count", [1, 3])
 async def test_metadata_that_is_older_than_the_blobs_continues_the_chain(pool_path, node_count):
-    async with TrainingPool(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await cluster.stop()
         paths = list_metadata_paths(cluster)

@@ -36,10 +36,10 @@ from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.verification import replay_pool
 from coframe.site.state import HistoryEntry
 from coframe.storage.blobs import StorageOptions
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_damage_sweep import ETCD_FILE_PATTERNS, SEED, flip_bit, truncate_file
 from tests.node.cluster.test_damaged_metadata import make_unreadable
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 RECOVERY_TIMEOUT_S = 180
 SINGLE_NODE_TIMEOUT_S = 30  # A single node need not recover, so this only bounds how long its replies are checked.
@@ -117,7 +117,7 @@ class SweptPool(AsyncExitStack):
         super().__init__()
         storage = StorageOptions(scrub_interval_s=2, scrub_bytes_per_s=200_000_000)
         options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
-        self.pool = TrainingPool(directory / "pool", node_count, quorum=len(self.site_names), options=options)
+        self.pool = PoolFixture(directory / "pool", node_count, quorum=len(self.site_names), options=options)
         self._fault_directory = directory / "read-faults"
         self._fault_directory.mkdir()
         environment = {"LD_PRELOAD": str(library_path), "READ_FAULT_DIRECTORY": str(self._fault_directory)}
@@ -463,7 +463,7 @@ async def test_one_damaged_file_changes_no_signed_message(pool_path, library_pat
 
 
 async def test_single_node_serves_its_status_without_the_configuration_blob(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         cluster.kill_node(0)
         for path in cluster.get_data_directory(0).glob("blobs/pieces-v1/record/0/*"):
             os.truncate(path, 0)
@@ -475,7 +475,7 @@ async def test_single_node_serves_its_status_without_the_configuration_blob(pool
 
 
 async def test_single_node_serves_its_status_without_the_roster_of_the_open_round(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         await pool.allow_rounds(1)
         await pool.sites["a"].wait_for_round()
@@ -505,7 +505,7 @@ async def test_single_node_exits_with_the_remedy_after_damage_to_its_open_databa
         truncate_database()  # A commit can rewrite every page from its cache.
         return cluster.get_process_id(0) is None
 
-    async with TrainingPool(pool_path, 1, quorum=2), LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2), LocalCluster(pool_path) as cluster:
         workers = psutil.Process(cluster.get_process_id(0)).children()
         truncate_database()
         with suppress(psutil.NoSuchProcess):

@@ -19,8 +19,8 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.verification import replay_pool
 from coframe.simulation.genesis import create_open_config
-from tests.node.cluster.metadata_cluster import build_untrained_definition
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.definitions import build_untrained_definition
+from tests.support.pool import PoolFixture
 
 DEFAULT_POLICY = get_round_format(3).default_round_policy
 CONFIG = replace(create_open_config(MODEL_PRESETS["small"], Recipe(), format_version=3), rounds=DEFAULT_POLICY)
@@ -61,7 +61,7 @@ def test_upgrade_replaces_only_the_default_quorum():
 
 
 async def test_three_sites_stop_publishing_once_the_pool_has_grown(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=3) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=3) as pool, LocalCluster(pool_path):
         administrator = pool.administrator
         settings = await administrator.get_settings()
         config = await administrator.download_message(settings.config, PoolConfig)

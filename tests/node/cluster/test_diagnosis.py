@@ -24,8 +24,9 @@ from coframe.node.certificates import describe_certificate_warning
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeOptions, build_address
 from coframe.protocol.errors import CoframeError
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_for_log
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.definitions import build_untrained_definition
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log
 
 
 def issue_certificates(pool_path, lifetime_days: int) -> None:
@@ -44,7 +45,7 @@ def test_the_warning_starts_30_days_before_the_expiry(pool_path):
 
 
 async def test_expired_certificates_are_named_and_the_first_restart_after_a_rotation_is_ready(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await cluster.stop()
         issue_certificates(pool_path, -1)
@@ -61,7 +62,7 @@ async def test_expired_certificates_are_named_and_the_first_restart_after_a_rota
 
 
 async def test_running_workers_load_a_renewed_certificate(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         issue_certificates(pool_path, -1)
         with pytest.raises(CoframeError, match="is not ready"):
             async with asyncio.timeout(60):
@@ -73,7 +74,7 @@ async def test_running_workers_load_a_renewed_certificate(pool_path):
 
 
 async def test_an_invitation_reaches_a_running_node_under_its_alias(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         settings_path, port = pool_path / "node-0" / "node.toml", cluster.settings.address.api_port
         settings_path.write_text('api_aliases = ["localhost"]\n' + settings_path.read_text())
         rotate_certificates(pool_path)
@@ -97,13 +98,13 @@ async def test_an_invitation_reaches_a_running_node_under_its_alias(pool_path):
 async def test_ipv4_and_ipv6_hosts_form_one_pool(pool_path):
     options = choose_listen_hosts(NodeOptions(api_worker_count=1), parse_hosts(["a.example", "b.example", "c.example"]))
     addresses = [build_address(host, allocate_loopback_address().api_port) for host in ("::1", "127.0.0.1", "::1")]
-    async with TrainingPool(pool_path, 3, 1, addresses, options) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 3, 1, addresses, options) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a")
         assert (await pool.run_round(1))[0].revision == 1
 
 
 async def test_a_worker_without_file_descriptors_logs_the_remedy_and_recovers(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1), LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1), LocalCluster(pool_path) as cluster:
         children = psutil.Process(cluster.get_process_id(0)).children()
         worker = next(child for child in children if "coframe.node.workers.api_worker" in child.cmdline())
         worker.rlimit(resource.RLIMIT_NOFILE, 2 * (worker.num_fds() + 10,))
@@ -120,7 +121,7 @@ async def test_no_node_or_command_deletes_an_operators_file(pool_path):
     def list_notes() -> list[str]:
         return sorted(path.read_text() for path in pool_path.rglob("notes.txt"))
 
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await cluster.stop()

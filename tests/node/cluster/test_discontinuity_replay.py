@@ -15,9 +15,9 @@ from coframe.protocol.members import Member, Role
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import check_discontinuities
-from tests.administration.live_pool import invoke_command
 from tests.node.cluster.test_restore import restore_cluster, run_command
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
 
 
 async def run_replay(*arguments: object) -> dict:
@@ -25,7 +25,7 @@ async def run_replay(*arguments: object) -> dict:
 
 
 async def test_replays_name_the_discontinuity(pool_path, tmp_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         auditor = Credentials(pool.credentials.identity, "auditor", SigningKey.generate())
         save_credentials(tmp_path / "auditor", auditor)
         async with LocalCluster(pool_path):

@@ -12,9 +12,10 @@ from coframe.protocol.errors import UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
-from tests.node.api_pool import start_api_pool
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.standalone_etcd import run_standalone_etcd
+from tests.support.definitions import build_untrained_definition
+from tests.support.submissions import start_api_pool
+from tests.support.waiting import wait_until
 
 
 async def test_writes_resume_once_the_records_fit_the_quota(pool_path):
@@ -35,7 +36,7 @@ async def test_writes_resume_once_the_records_fit_the_quota(pool_path):
 async def test_readiness_and_status_name_a_full_quota(pool_path):
     async with start_api_pool(pool_path, 3, tls=False) as pool, aiohttp.ClientSession() as session:
         gateway = EtcdGateway.connect_socket(pool.cluster.get_node_directory(0).etcd_socket_path)
-        pool.stack.push_async_callback(gateway.aclose)
+        pool.push_async_callback(gateway.aclose)
         member_id = (await gateway.call("maintenance/status", {}))["header"]["member_id"]
 
         async def is_reported() -> bool:

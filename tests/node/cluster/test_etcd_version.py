@@ -11,7 +11,7 @@ from coframe.node.etcd.process import EtcdExitError, EtcdVersionError, find_etcd
 from coframe.node.etcd.versions import check_cluster_version
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
-from tests.node.cluster.metadata_cluster import MetadataCluster
+from tests.support.clusters import MetadataCluster
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,8 @@ import pytest
 from coframe.node.etcd.defragmentation import MIN_FREE_BYTES_TO_DEFRAGMENT, defragment_if_sparse
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import gateway
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_until
 
 
 async def test_a_watch_misses_nothing_when_the_leader_pauses_and_its_own_member_crashes(pool_path):

@@ -21,12 +21,12 @@ from coframe.protocol.status import STATUS_PATH, Durability, PoolStatus
 from coframe.storage.blobs import StorageOptions, read_maintenance_status
 from coframe.storage.blobs.status import RecodingStatus, read_recoding_status
 from coframe.storage.clock import get_unix_time_ms
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_guard import ADDRESSES
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
-async def fetch_durability(pool: TrainingPool) -> Durability:
+async def fetch_durability(pool: PoolFixture) -> Durability:
     return (await pool.administrator.request("GET", STATUS_PATH, PoolStatus)).durability
 
 
@@ -48,7 +48,7 @@ def test_silent_node_is_replaced_only_once_no_blob_needs_its_disk(repaired_nodes
 
 
 async def test_supervisor_reports_only_a_current_repair(pool_path, monkeypatch):
-    async with TrainingPool(pool_path, 3, quorum=1):
+    async with PoolFixture(pool_path, 3, quorum=1):
         directory, clock_offset_s, get_time_ns = NodeDirectory(pool_path / "node-0"), 3600, time.time_ns
         monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + clock_offset_s * 10**9)
         state = SupervisorState(directory, load_settings(directory.path), None, None)
@@ -64,7 +64,7 @@ async def test_supervisor_reports_only_a_current_repair(pool_path, monkeypatch):
 
 
 async def test_node_with_a_detached_volume_counts_for_nothing_until_it_returns(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
 
         async def survives_one_failure() -> bool:
             return (await fetch_durability(pool)).tolerated_failure_count == 1
@@ -87,7 +87,7 @@ async def test_node_with_a_detached_volume_counts_for_nothing_until_it_returns(p
 
 async def test_longer_retention_reports_no_loss_and_old_status_files_do_not_survive_a_start(pool_path):
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=StorageOptions(retention_round_count=1))
-    async with TrainingPool(pool_path, 1, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
         directory = cluster.get_node_directory(0)
 
         async def has_deleted_first_round() -> bool:
@@ -112,7 +112,7 @@ async def test_longer_retention_reports_no_loss_and_old_status_files_do_not_surv
 
 
 async def test_status_names_a_silent_supervisor_port_and_allows_no_failure(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
 
         async def survives_one_failure() -> bool:
             return (await fetch_durability(pool)).tolerated_failure_count == 1

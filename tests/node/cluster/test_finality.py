@@ -14,13 +14,13 @@ from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.site.evidence import load_evidence
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_backup import run_command
 from tests.node.cluster.test_restore import recover_pool, restore_cluster
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
-async def fetch_dashboard(pool: TrainingPool) -> str:
+async def fetch_dashboard(pool: PoolFixture) -> str:
     identity = pool.credentials.identity
     token = create_read_token(pool.credentials.key, identity.pool_id, int(time.time()) + 600)
     async with create_session(identity, None, "") as session:
@@ -33,7 +33,7 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
     pool_path, tmp_path, do_witnesses_return
 ):
     """Sites d and e publish a revision, while the witnesses that must store their own revocation are away."""
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path):
         client = pool.administrator
         await pool.enroll_sites("a", "b", "c")
         await pool.run_round(1)
@@ -66,7 +66,7 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
 
 
 async def test_restore_from_before_a_snapshot_entry_takes_the_headers_from_the_sites(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         client = pool.administrator
 
         async def has_compacted_revisions() -> bool:

@@ -22,11 +22,13 @@ from coframe.node.ownership import OWNER_COPY_FILE_NAME, OWNER_FILE_NAME
 from coframe.node.startup import StartRefusalError, prepare_node_directory
 from coframe.replay.verification import replay_pool
 from coframe.storage.blobs.directory import infer_node_indices
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
-from tests.node.cluster.training_pool import TrainingPool
 from tests.release.stored_pool import extract_archive
 from tests.release.vectors import read_vector
+from tests.support.clusters import MetadataCluster
+from tests.support.definitions import build_untrained_definition
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 VOLUMES = ("data", "data/blobs", "data/etcd")
 
@@ -120,7 +122,7 @@ async def test_a_node_refuses_the_volumes_of_other_nodes_and_pools(pool_path):
     first, second, foreign = pool_path / "node-1", pool_path / "node-2", pool_path.parent / "foreign" / "node-1"
     create_pool(foreign.parent, build_untrained_definition(), 3)
     prepare_node_directory(NodeDirectory(foreign), 1)
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await cluster.stop()
@@ -169,7 +171,7 @@ def remove_owners_as_in_an_earlier_release(*node_paths: Path) -> None:
 
 async def test_the_first_start_after_an_upgrade_refuses_the_unowned_volumes_of_another_node(pool_path):
     first, second = pool_path / "node-1", pool_path / "node-2"
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a")
         await pool.run_round(1)
         for path in (first, second):

@@ -22,8 +22,9 @@ from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
 from tests.node.node_keys import load_node_keys, read_signing_seed
+from tests.support.clusters import MetadataCluster
+from tests.support.definitions import build_untrained_definition
 
 
 async def can_read(url: str, context: ssl.SSLContext) -> bool:

@@ -21,9 +21,10 @@ from coframe.protocol.errors import UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.verification import replay_pool
 from coframe.storage.blobs import StorageOptions
-from tests.node.cluster.fault_scenarios import RESIZE_TIMEOUT_S, DiskFault, FaultyCluster
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.node.cluster.fault_scenarios import RESIZE_TIMEOUT_S
+from tests.support.clusters import DiskFault, FaultyCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 SEED = os.environ.get("COFRAME_MARGIN_SEED")
 # Each is a fault, and whether the archive is unreachable. Only then do the blobs of ended rounds depend on the disks.
@@ -40,7 +41,7 @@ REPAIR_TIMEOUT_S = 300
 
 
 class MarginCampaign:
-    def __init__(self, pool: TrainingPool, cluster: FaultyCluster, generator: random.Random) -> None:
+    def __init__(self, pool: PoolFixture, cluster: FaultyCluster, generator: random.Random) -> None:
         self.round_count = 0
         self._pool, self._cluster, self._generator = pool, cluster, generator
 
@@ -156,7 +157,7 @@ async def test_destroying_as_many_disks_as_the_margin_allows_loses_nothing(pool_
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
     generator = random.Random(f"{SEED or 1} {node_count}")
     cycles = SHORT_CYCLES if SEED is None else generator.sample(LONG_CYCLES, len(LONG_CYCLES))
-    async with TrainingPool(pool_path, node_count, 2, options=options) as pool, FaultyCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, node_count, 2, options=options) as pool, FaultyCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         campaign = MarginCampaign(pool, cluster, generator)
         await run_until_first(campaign.run_cycles(cycles), campaign.run_rounds())

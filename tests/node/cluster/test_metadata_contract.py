@@ -13,7 +13,7 @@ from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES,
 from coframe.storage.metadata.sqlite import create_database
 from tests.deterministic.metadata import SimulatedEtcd, SimulatedMetadataStore
 from tests.deterministic.world import World
-from tests.node.cluster.metadata_cluster import MetadataCluster
+from tests.support.clusters import MetadataCluster
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.xdist_group("metadata")]
 

@@ -23,16 +23,16 @@ from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import DirectoryArchive
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
-from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import recover_pool, restore_cluster
-from tests.node.cluster.training_pool import TrainingPool
 from tests.storage.blobs.s3_server import S3Server
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import wait_until
 
 
 async def test_node_without_the_archive_leaves_an_absent_blob_to_the_others(pool_path, tmp_path):
     (tmp_path / "archive" / "v1").mkdir(parents=True)
-    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool:
         for path in (pool_path / "node-1", pool_path / "node-2"):
             storage = StorageOptions(archive_url=str(tmp_path / "archive"))
             save_settings(path, replace(read_settings_file(path), storage=storage))
@@ -69,7 +69,7 @@ def test_only_an_archive_without_a_majority_defers_to_another(archives, is_missi
 async def download_archived_blob(pool_path, tmp_path, first_storage: StorageOptions) -> bytes:
     """Request from node 0 a blob that is only in the directory archive of nodes 1 and 2."""
     (tmp_path / "archive" / "v1").mkdir(parents=True)
-    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool:
         for index, storage in enumerate([first_storage, *[StorageOptions(archive_url=str(tmp_path / "archive"))] * 2]):
             path = pool_path / f"node-{index}"
             save_settings(path, replace(read_settings_file(path), storage=storage))
@@ -129,7 +129,7 @@ async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path,
         await cluster.wait_until_ready()
 
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
-    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await wait_for_statuses(range(3), lambda status: not status.pending_round_count)
@@ -169,7 +169,7 @@ async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(p
         (tmp_path / name / "v1").mkdir(parents=True)
     storage = StorageOptions(archive_url=str(tmp_path / "archive"), local_round_count=1)
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
-    async with TrainingPool(pool_path, 1, 1, options=options) as pool:
+    async with PoolFixture(pool_path, 1, 1, options=options) as pool:
         async with LocalCluster(pool_path) as cluster, open_metadata(cluster.get_node_directory(0)) as store:
             await pool.enroll_sites("a")
             await pool.run_round(1)

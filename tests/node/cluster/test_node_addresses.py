@@ -13,12 +13,12 @@ from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.errors import RefusalError, UnavailableError
 from tests.node.cluster.fault_scenarios import ResizingPool
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_loss_of_node_0(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         site, client, resizing = pool.sites["a"], pool.administrator, ResizingPool(pool, cluster)
         save_credentials(site.store.directory, site.pool.credentials)
@@ -55,7 +55,7 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
     ],
 )
 async def test_a_site_that_was_stopped_during_a_growth_survives_the_loss_of_node_0(pool_path, is_edited):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("running", "stopped")
         stopped, resizing = pool.sites.pop("stopped"), ResizingPool(pool, cluster)
         save_credentials(directory := stopped.store.directory, stopped.pool.credentials)

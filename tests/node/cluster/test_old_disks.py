@@ -25,17 +25,17 @@ from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_pool
 from coframe.site.evidence import load_evidence
-from tests.administration.live_pool import invoke_command
-from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import TIMEOUT_S, wait_until
 from tests.node.cluster.test_recovery import A, B, C
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 IGNORE_SOCKETS = shutil.ignore_patterns("*.sock:0")
 
 
-async def take_snapshot(pool: TrainingPool, cluster: LocalCluster) -> Path:
+async def take_snapshot(pool: PoolFixture, cluster: LocalCluster) -> Path:
     """Copy the nodes' directories, and return once the pool serves again."""
     await cluster.stop()
     snapshot_path = shutil.copytree(pool.directory, pool.directory.with_name("snapshot"), ignore=IGNORE_SOCKETS)
@@ -44,7 +44,7 @@ async def take_snapshot(pool: TrainingPool, cluster: LocalCluster) -> Path:
     return snapshot_path
 
 
-async def roll_back_nodes(pool: TrainingPool, cluster: LocalCluster, snapshot_path: Path) -> None:
+async def roll_back_nodes(pool: PoolFixture, cluster: LocalCluster, snapshot_path: Path) -> None:
     """The nodes stay stopped, and the sites are away until the test connects them."""
     await cluster.stop()
     pool.disconnect_witnesses()
@@ -60,13 +60,13 @@ async def allow_rounds_in_metadata(cluster: LocalCluster, last_round: int) -> No
         await store.transact({}, {SETTINGS_KEY: encode_message(replace(settings, last_round=last_round))})
 
 
-async def list_headers(pool: TrainingPool) -> list:
+async def list_headers(pool: PoolFixture) -> list:
     return [signed.message for signed in await pool.administrator.list_revisions()]
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
 async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answered(pool_path, node_count):
-    async with TrainingPool(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         snapshot_path = await take_snapshot(pool, cluster)
@@ -98,7 +98,7 @@ async def test_a_pool_from_snapshots_opens_no_round_before_its_sites_have_answer
 
 
 async def test_a_snapshot_from_before_the_first_site_waits_for_the_administrator(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.administrator.get_head()
         snapshot_path = await take_snapshot(pool, cluster)
         await pool.enroll_sites("a")
@@ -113,7 +113,7 @@ async def test_a_snapshot_from_before_the_first_site_waits_for_the_administrator
 
 
 async def test_a_reissue_after_a_revocation_outlives_a_rollback(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b", "c")
         await pool.wait_for_finality()
         await run_command(pool_path, "revoke", "b")
@@ -132,7 +132,7 @@ async def test_a_removal_of_nodes_outlives_a_rollback(pool_path):
     async def list_certified_nodes() -> list[bool]:
         return [bool(node.keys) for node in (await pool.administrator.fetch_trust_chain()).key_set.message.nodes]
 
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await open_next_round(pool, 1)  # It stays open, so the removal restarts no worker.
         await pool.wait_for_finality()
@@ -155,7 +155,7 @@ async def test_a_removal_of_nodes_outlives_a_rollback(pool_path):
 
 
 async def test_a_receipt_that_a_snapshot_lacks_is_honored(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         await open_next_round(pool, 1)
         await pool.wait_for_finality()
@@ -178,7 +178,7 @@ async def has_verdict(site) -> bool:
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])
 async def test_a_majority_publishes_nothing_before_its_sites_have_answered(pool_path, is_rolled_back):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await open_next_round(pool, 1)
         await pool.wait_for_finality()
@@ -209,7 +209,7 @@ async def test_a_majority_publishes_nothing_before_its_sites_have_answered(pool_
 
 
 async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_is_down(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         cluster.kill_node(C)
@@ -221,7 +221,7 @@ async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_i
 @pytest.mark.parametrize("commands", [("revoke",), ("revoke", "reinstate"), ("revoke", "reinstate", "revoke")])
 async def test_the_newest_change_of_a_member_outlives_a_rollback(pool_path, commands):
     """The snapshot has the change before it, and only the sites have the newest."""
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b", "c")
         await pool.wait_for_finality()
         for command in commands[:-1]:
@@ -244,7 +244,7 @@ def list_access_rights(members: list[Member]) -> list[tuple]:
 @pytest.mark.parametrize("is_administrator_replaced", [False, True])
 async def test_disks_from_before_a_restore_adopt_its_members(pool_path, is_administrator_replaced):
     """The old disks have writes that no member has seen. The restored pool revokes site ``b``."""
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         successor = Credentials(pool.credentials.identity, "successor", SigningKey.generate())
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")

@@ -12,12 +12,12 @@ import psutil
 from coframe.admin.local_cluster import NODE_COMMAND, LocalCluster
 from coframe.admin.node_changes import write_replacement_node
 from coframe.replay.verification import replay_pool
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 async def test_a_rolling_restart_and_a_replacement_under_load_skip_no_round(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
 
         async def restart_and_replace() -> None:
@@ -48,7 +48,7 @@ def test_logging_to_a_full_disk_raises_no_error():
 
 
 async def test_the_supervisor_restarts_its_children_and_they_die_with_it(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         supervisor = psutil.Process(cluster.get_process_id(0))
         second_run = subprocess.run([*NODE_COMMAND, pool_path / "node-0"], capture_output=True, text=True)
         assert second_run.returncode == 1

@@ -15,7 +15,8 @@ from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import build_address, read_settings_file
 from coframe.protocol.nodes import NodeSet
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
+from tests.support.definitions import build_untrained_definition
+from tests.support.waiting import wait_until
 
 OTHER_NODES = tuple(build_address("127.0.0.1", port) for port in (1, 6, 11))  # No test connects to them.
 OUTDATED = MemberStatus("waiting", "a")

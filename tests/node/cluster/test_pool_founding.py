@@ -26,9 +26,9 @@ from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from tests.node.api_pool import MODEL
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_for_log
 from tests.node.cluster.test_repeated_installation import convert_to_earlier_release
+from tests.support.definitions import MODEL, build_untrained_definition
+from tests.support.waiting import wait_for_log
 
 OPTIONS = ClientOptions(retry_timeout_s=90)
 

@@ -22,7 +22,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config, create_pool_definition, get_cache_directory
 from coframe.storage.blobs import StorageOptions
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.support.definitions import build_untrained_definition
 
 COMMAND = (sys.executable, "-m", "coframe")
 

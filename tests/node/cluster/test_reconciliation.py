@@ -34,21 +34,22 @@ from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, WEIGHTS_FILE_NAME
-from tests.administration.live_pool import WrongRootContributor, invoke_command
-from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
-from tests.node.cluster.training_pool import TrainingPool
 from tests.node.node_keys import load_node_keys
+from tests.support.commands import invoke_command
+from tests.support.definitions import WrongRootContributor
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
 async def pool(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         yield pool
 
 
-async def back_up_pool(pool: TrainingPool) -> int:
+async def back_up_pool(pool: PoolFixture) -> int:
     return (await write_backup(pool.administrator, pool.directory.parent / "backup"))[1]
 
 
@@ -242,7 +243,7 @@ async def test_commands_that_the_recovery_would_undo_are_refused(pool, monkeypat
         assert (await pool.administrator.get_settings()).last_round is not None
 
 
-async def check_commands(pool: TrainingPool, directory, revision: int) -> None:
+async def check_commands(pool: PoolFixture, directory, revision: int) -> None:
     assert json.loads(await run_command(directory, "status", "--json"))["head_revision"] == revision
     assert f"ublished revision {revision}." in await run_command(directory, "explain")
     arguments = "model", "export", directory / "model.safetensors", "-c", directory / "admin"
@@ -311,7 +312,7 @@ async def test_supply_endpoints_read_no_body_outside_a_recovery(pool):
 
 
 async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool:
         async with LocalCluster(pool.directory):
             await pool.enroll_sites("a", "b")
             await back_up_pool(pool)

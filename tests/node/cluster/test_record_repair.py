@@ -13,8 +13,8 @@ from coframe.protocol.errors import IntegrityError
 from coframe.protocol.status import PoolStatus
 from coframe.storage.metadata import sqlite
 from coframe.storage.metadata.sqlite import create_database, open_database
-from tests.node.cluster.metadata_cluster import wait_for_log, wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log, wait_until
 
 
 def read_records(path: Path, keys: list[str]) -> dict[str, bytes]:
@@ -39,7 +39,7 @@ def flip_first_bit(records: dict[str, bytes]) -> dict[str, bytes]:
 @pytest.mark.slow
 @pytest.mark.parametrize("is_running", [True, False])
 async def test_damaged_records_are_rebuilt(pool_path, is_running):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         for round_number in (1, 2):
             await pool.run_round(round_number)
@@ -60,7 +60,7 @@ async def test_damaged_records_are_rebuilt(pool_path, is_running):
 
 @pytest.mark.slow
 async def test_a_record_without_a_second_copy_stops_the_openings_and_shows_in_the_status(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
 
         async def has_notice(is_expected: bool) -> bool:
             status = await pool.administrator.request("GET", "/v1/status", PoolStatus)

@@ -10,7 +10,8 @@ from coframe.node.etcd.extraction import extract_records
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.write_ahead_log import read_log
 from coframe.protocol.errors import UnavailableError
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_for_log, wait_until
 
 A, B, C, D, E = range(5)
 

@@ -37,18 +37,18 @@ from coframe.protocol.signatures import Signed, merge_signatures
 from coframe.protocol.trust import TRUST_PATH
 from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import fetch_history
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.metadata_cluster import wait_for_log
-from tests.node.cluster.training_pool import TrainingPool
 from tests.node.node_keys import load_node_keys
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log
 
 REGIONS = ("a", "a", "b")
 ONE_REGION = "valid keys of 1 region, expected 2"
 
 
-class RegionPool(TrainingPool):
+class RegionPool(PoolFixture):
     async def start_nodes(self) -> None:
-        self.cluster = await self.enter_async_context(LocalCluster(self.directory))
+        await super().start_nodes()
         await self.enroll_sites("s")
         await self.run_round(1)
         self.stolen = [load_node_keys(self.directory / f"node-{index}") for index in (0, 1)]
@@ -249,7 +249,7 @@ async def test_backup_from_before_a_growth_is_restored_with_either_node_count(po
         await asyncio.to_thread(invoke_command, "pool", *arguments)
 
     backup_path, old_path, restored_path = (pool_path.parent / name for name in ("backup", "old", "restored"))
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path) as cluster:
             await pool.enroll_sites("s")
             await pool.run_round(1)

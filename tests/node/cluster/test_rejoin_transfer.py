@@ -3,7 +3,8 @@ import random
 from coframe.node.etcd.log_padding import MIN_DATABASE_BYTES
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.write_ahead_log import WAL_PATH
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_until
 
 RECORD_BYTES = 64 << 10
 

@@ -14,9 +14,11 @@ from coframe.node.state.initial_records import InitialRecords, read_initial_reco
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.sqlite import create_database
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log
 from tests.node.cluster.test_foreign_disks import check_start_refusal, remove_owners_as_in_an_earlier_release
 from tests.node.cluster.test_guard import ADDRESSES
+from tests.support.clusters import MetadataCluster
+from tests.support.definitions import build_untrained_definition
+from tests.support.waiting import wait_for_log
 
 RESTORED_RECORDS = InitialRecords({"saved": "old"}, "saved")
 

@@ -31,11 +31,12 @@ from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, RefusalError, UnavailableError
 from coframe.protocol.nodes import NODE_COUNTS, NodeSet
-from tests.node.cluster.fault_scenarios import DiskFault, FaultyCluster, ResizingPool
-from tests.node.cluster.metadata_cluster import wait_for_log, wait_until
+from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.test_guard import ADDRESSES
-from tests.node.cluster.training_pool import TrainingPool
 from tests.release.vectors import read_vector
+from tests.support.clusters import DiskFault, FaultyCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log, wait_until
 
 VECTOR_NODES = (build_address("a.example", 7400),)
 OTHER_ADDRESSES = tuple(build_address(f"other-{index}.example", 7400) for index in range(7))
@@ -99,7 +100,7 @@ def test_the_files_match_their_vectors(name, message):
 
 async def test_a_worker_of_the_old_nodes_cannot_write(pool_path):
     path = pool_path / "node-0"
-    async with TrainingPool(pool_path, 1, 1), LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, 1), LocalCluster(pool_path):
         pass
     async with open_runtime(path) as worker, open_metadata(NodeDirectory(path)) as store:
         initial = read_node_set(path)
@@ -113,7 +114,7 @@ async def test_a_worker_of_the_old_nodes_cannot_write(pool_path):
 
 
 async def test_a_pool_grows_and_shrinks_through_kills_and_lost_disks(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=2) as pool, FaultyCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, FaultyCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         resizing = ResizingPool(pool, cluster)
         await resizing.run_round()
@@ -126,7 +127,7 @@ async def test_a_pool_grows_and_shrinks_through_kills_and_lost_disks(pool_path):
 
 
 async def test_a_single_node_keeps_serving_if_it_cannot_found_a_cluster(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         with socket.create_server((cluster.settings.address.host, cluster.settings.address.etcd_peer_port)):
             await node_changes.add_nodes(pool.administrator, pool_path)
@@ -141,7 +142,7 @@ async def test_a_single_node_keeps_serving_if_it_cannot_found_a_cluster(pool_pat
 
 async def test_node_0_never_serves_alone_again_from_its_old_files(pool_path):
     old_path, copy_path = pool_path.parent / "old-node", pool_path.parent / "administrators-copy"
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         shutil.copytree(pool_path, copy_path)
         shutil.copytree(pool_path / "node-0", old_path)
         async with LocalCluster(pool_path) as cluster:
@@ -163,7 +164,7 @@ async def test_node_0_never_serves_alone_again_from_its_old_files(pool_path):
 
 
 async def test_a_site_follows_the_pool_to_new_addresses_of_all_nodes(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         resizing, client, output_path = ResizingPool(pool, cluster), pool.administrator, pool_path / "replacement"
         await resizing.run_round()
@@ -193,7 +194,7 @@ async def test_the_commands_grow_and_shrink_a_pool_under_cluster_up(pool_path):
         result = await asyncio.to_thread(CliRunner().invoke, POOL_GROUP, arguments, catch_exceptions=False)
         return json.loads(result.stdout)["node_set"]
 
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         command = build_module_command("coframe", "cluster", "up", str(pool_path))
         cluster = pool.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         pool.callback(cluster.send_signal, signal.SIGTERM)

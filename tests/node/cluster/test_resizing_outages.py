@@ -12,8 +12,9 @@ from coframe.node.settings import read_node_set
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.status import STATUS_PATH, MaintenanceStatus, NodeHealth, NodeStatus, PoolStatus
 from tests.node.cluster.fault_scenarios import ResizingPool
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.clusters import MetadataCluster
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log, wait_until
 
 RECOVERY_TIMEOUT_S = 40
 
@@ -41,7 +42,7 @@ async def test_three_serving_nodes_survive_a_failure_after_the_draining_nodes_re
 
 
 async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_nodes(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         resizing = ResizingPool(pool, cluster)
 
         async def survives_one_failure() -> bool:
@@ -78,7 +79,7 @@ async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_node
 
 
 async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         resizing = ResizingPool(pool, cluster)
         for _ in range(3):
@@ -107,7 +108,7 @@ async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
 
 
 async def test_a_node_that_stops_after_a_growth_is_no_pending_change(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await ResizingPool(pool, cluster).resize(3)
         cluster.kill_node(2)

@@ -4,8 +4,9 @@ import pytest
 
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.replay.verification import replay_pool
-from tests.node.cluster.fault_scenarios import DiskFault, FaultyCluster, lose_disks_during_restart
-from tests.node.cluster.training_pool import TrainingPool
+from tests.node.cluster.fault_scenarios import lose_disks_during_restart
+from tests.support.clusters import DiskFault, FaultyCluster
+from tests.support.pool import PoolFixture
 
 CASES = {
     3: [
@@ -19,7 +20,7 @@ CASES = {
 
 @pytest.mark.parametrize("node_count", CASES)
 async def test_the_pool_recovers_with_every_receipt(pool_path, node_count):
-    async with TrainingPool(pool_path, node_count, quorum=2) as pool, FaultyCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, node_count, quorum=2) as pool, FaultyCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         for round_number, case in enumerate(CASES[node_count], 1):
             await lose_disks_during_restart(pool, cluster, round_number, *case)

@@ -37,13 +37,14 @@ from coframe.site.client import SiteClient
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.work_directory import WEIGHTS_FILE_NAME
-from tests.administration.live_pool import WrongRootContributor, invoke_command
-from tests.node.api_pool import expect_refusal
-from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.definitions import WrongRootContributor, build_untrained_definition
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import wait_until
 
 
-def restore_cluster(pool: TrainingPool) -> LocalCluster:
+def restore_cluster(pool: PoolFixture) -> LocalCluster:
     """The sites are away until the test connects them."""
     directory = pool.directory.parent
     pool.disconnect_witnesses()
@@ -51,19 +52,19 @@ def restore_cluster(pool: TrainingPool) -> LocalCluster:
     return LocalCluster(directory / "restored")
 
 
-async def recover_pool(pool: TrainingPool, names: Iterable[str]) -> RecoveryStatus:
+async def recover_pool(pool: PoolFixture, names: Iterable[str]) -> RecoveryStatus:
     pool.connect_witnesses(names)
     pool.witness.start()
     return await pool.wait_for_recovery()
 
 
-async def revoke_site(pool: TrainingPool, name: str) -> None:
+async def revoke_site(pool: PoolFixture, name: str) -> None:
     members = await pool.administrator.list_members()
     await pool.administrator.put_members([replace(item, is_revoked=True) for item in members if item.name == name])
 
 
 async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(pool_path):
-    async with TrainingPool(pool_path, 3, quorum=2) as pool:
+    async with PoolFixture(pool_path, 3, quorum=2) as pool:
         administrator = pool.administrator
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
@@ -102,7 +103,7 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
 
 
 async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
             await pool.run_round(1)
@@ -127,7 +128,7 @@ async def run_command(directory, *arguments: object) -> str:
 
 
 async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.enroll_sites("b", contributor_type=WrongRootContributor)
@@ -148,7 +149,7 @@ async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path)
             assert list((await replay_pool(pool.administrator, 1)).lost_rounds) == [1]
 
 
-async def open_next_round(pool: TrainingPool, round_number: int) -> RoundRecord:
+async def open_next_round(pool: PoolFixture, round_number: int) -> RoundRecord:
     await pool.allow_rounds(round_number)
     return (await pool.administrator.get_round(after=round_number - 1, wait_ms=20_000)).record.message
 
@@ -156,7 +157,7 @@ async def open_next_round(pool: TrainingPool, round_number: int) -> RoundRecord:
 # The weights of revision 2 are lost, so its base replaces it.
 @pytest.mark.parametrize(("target", "expected_base"), [(0, 0), (2, 1)])
 async def test_revert_and_pause_after_the_backup_are_recovered(pool_path, target, expected_base):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -181,7 +182,7 @@ async def test_revert_and_pause_after_the_backup_are_recovered(pool_path, target
 
 @pytest.mark.parametrize(("has_head_weights", "expected_base"), [(True, 2), (False, 0)])
 async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_path, has_head_weights, expected_base):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -205,7 +206,7 @@ async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_p
 
 
 async def test_revert_in_the_restored_pool_is_refused_until_the_recovery(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, pool_path.parent / "backup")
@@ -220,7 +221,7 @@ async def test_revert_in_the_restored_pool_is_refused_until_the_recovery(pool_pa
 
 
 async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_it(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, pool_path.parent / "backup")
@@ -240,7 +241,7 @@ async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_
 @pytest.mark.parametrize("command", [("revoke", "b"), ("enroll", "b", "--reissue", "--public-key", "1" * 64)])
 async def test_key_that_was_withdrawn_after_the_last_round_never_works_again(pool_path, command):
     """No site has stored the change. The administrator's directory has."""
-    async with TrainingPool(pool_path, 1, quorum=2) as pool:
+    async with PoolFixture(pool_path, 1, quorum=2) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b", "c")
             await write_backup(pool.administrator, pool_path.parent / "backup")
@@ -259,7 +260,7 @@ async def test_key_that_was_withdrawn_after_the_last_round_never_works_again(poo
 
 
 async def test_backup_from_before_any_site_joined_waits_for_those_that_the_administrator_has_seen(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.enroll_sites("a")
@@ -271,7 +272,7 @@ async def test_backup_from_before_any_site_joined_waits_for_those_that_the_admin
 
 async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_path):
     """No command of the administrator has seen the site join and publish."""
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.administrator.put_members([Member("a", invitation_hash="1" * 64)])
             await write_backup(pool.administrator, pool_path.parent / "backup")
@@ -284,7 +285,7 @@ async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_pat
 
 async def test_forged_headers_are_refused_and_an_unlinked_one_resumes_nothing(pool_path):
     """A backup without a log makes the pool ask for headers."""
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             manifest, _ = await write_backup(pool.administrator, pool_path.parent / "backup")
@@ -306,7 +307,7 @@ async def test_forged_headers_are_refused_and_an_unlinked_one_resumes_nothing(po
 
 
 async def test_key_that_was_replaced_after_the_backup_stays_replaced(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -331,7 +332,7 @@ async def test_key_that_was_replaced_after_the_backup_stays_replaced(pool_path):
 
 
 async def test_site_that_has_lost_its_log_does_not_resume_the_pool(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)
@@ -348,7 +349,7 @@ async def test_site_that_has_lost_its_log_does_not_resume_the_pool(pool_path):
 
 
 async def test_older_log_that_arrives_later_displaces_nothing(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
             await run_command(pool_path, "configure", "--set", "rounds.deadline_s=200")
@@ -370,7 +371,7 @@ async def test_older_log_that_arrives_later_displaces_nothing(pool_path):
 
 
 async def test_tampered_uploads_are_refused(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.wait_for_finality()
@@ -405,7 +406,7 @@ async def test_tampered_uploads_are_refused(pool_path):
 
 
 async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_the_backup_lacks(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await rotate_key(pool_path / "admin")
@@ -421,7 +422,7 @@ async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_t
 
 @pytest.mark.parametrize("role", [Role.AUDITOR, Role.ADMINISTRATOR])
 async def test_a_restore_gives_no_access_to_a_reader_that_was_revoked_after_the_backup(pool_path, role):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         reader = Credentials(pool.credentials.identity, "reader", SigningKey.generate())
         async with LocalCluster(pool_path):
             await pool.administrator.put_members([Member(reader.name, role, reader.key.public_key)])
@@ -439,7 +440,7 @@ async def test_a_restore_gives_no_access_to_a_reader_that_was_revoked_after_the_
 
 async def test_a_damaged_or_foreign_backup_is_refused(pool_path):
     directory = pool_path.parent
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
         manifest, _ = await write_backup(pool.administrator, directory / "backup")
         with pytest.raises(CoframeError, match="neither empty nor a backup"):
             await write_backup(pool.administrator, pool_path)
@@ -465,7 +466,7 @@ async def test_a_damaged_or_foreign_backup_is_refused(pool_path):
 
 async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorable(pool_path):
     backup_directory = pool_path.parent / "backup"
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             previous, _ = await write_backup(pool.administrator, backup_directory)
@@ -490,7 +491,7 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
 
 
 async def test_interrupted_restore_can_be_repeated(pool_path, monkeypatch):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup")
         with monkeypatch.context() as patch, pytest.raises(InterruptedError):
@@ -511,7 +512,7 @@ async def test_interrupted_restore_can_be_repeated(pool_path, monkeypatch):
 
 
 async def test_interrupted_reconciliation_can_be_repeated(pool_path, monkeypatch):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup")
         async with restore_cluster(pool) as cluster:
@@ -523,13 +524,13 @@ async def test_interrupted_reconciliation_can_be_repeated(pool_path, monkeypatch
 
 
 async def test_repeated_upgrade_stores_the_log(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1), LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1), LocalCluster(pool_path):
         assert "already has format version" in await run_command(pool_path, "upgrade")
         assert LogFile(pool_path / "admin", Role.ADMINISTRATOR).path.exists()
 
 
 async def test_the_age_of_a_restored_round_counts_from_the_start_of_the_node(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.run_round(1)

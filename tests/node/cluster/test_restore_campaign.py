@@ -26,10 +26,11 @@ from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
-from tests.administration.live_pool import invoke_command
-from tests.node.api_pool import expect_refusal
 from tests.node.cluster.test_restore import run_command
-from tests.node.cluster.training_pool import MODEL, TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.definitions import MODEL
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
 
 SEQUENCE_COUNT = int(os.environ.get("COFRAME_RESTORE_SEQUENCE_COUNT", 2))
 STEP_COUNT = 7  # Before each loss.
@@ -38,7 +39,7 @@ LONG_DEADLINE_S = 300
 
 
 class Campaign:
-    def __init__(self, pool: TrainingPool, seed: int) -> None:
+    def __init__(self, pool: PoolFixture, seed: int) -> None:
         self.pool, self.random = pool, random.Random(seed)
         self.root, self.directory = pool.directory.parent, pool.directory
         self.cluster = AsyncExitStack()
@@ -220,7 +221,7 @@ class Campaign:
 
 @pytest.mark.parametrize("seed", range(SEQUENCE_COUNT))
 async def test_restored_pool_matches_the_model(pool_path, seed):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         campaign = Campaign(pool, seed)
         pool.push_async_callback(campaign.close)
         await campaign.run()

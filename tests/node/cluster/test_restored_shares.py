@@ -7,12 +7,12 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.verification import replay_pool
 from tests.node.cluster.test_restore import recover_pool, restore_cluster, run_command
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
 
 
 @pytest.mark.parametrize("has_submissions", [True, False])
 async def test_round_with_an_absent_site_publishes_after_a_restore(pool_path, has_submissions):
-    async with TrainingPool(pool_path, 1, quorum=3) as pool:
+    async with PoolFixture(pool_path, 1, quorum=3) as pool:
         client = pool.administrator
         async with LocalCluster(pool_path):
             await pool.enroll_sites(*"abcd")

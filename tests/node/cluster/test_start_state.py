@@ -26,8 +26,10 @@ from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.record_file import read_record
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_foreign_disks import check_start_refusal, record_first_start
+from tests.support.clusters import MetadataCluster
+from tests.support.definitions import build_untrained_definition
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture

@@ -5,7 +5,8 @@ import re
 import signal
 
 from coframe.node.etcd.quorum import is_member_leader, probe_member
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_until
 
 
 async def test_leader_that_hears_from_no_majority_of_the_supervisors_loses_its_leadership(pool_path):

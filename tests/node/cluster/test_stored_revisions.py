@@ -18,16 +18,16 @@ from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.layout import FULL_COPY
 from coframe.storage.blobs.options import StorageOptions
-from tests.administration.live_pool import invoke_command
-from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 async def run_command(pool_path: Path, *arguments: object) -> str:
     return await asyncio.to_thread(invoke_command, *arguments, "--credentials", pool_path / "admin")
 
 
-async def list_revisions(pool: TrainingPool) -> list[Revision]:
+async def list_revisions(pool: PoolFixture) -> list[Revision]:
     return [signed.message for signed in await pool.administrator.list_revisions(0, 1000)]
 
 
@@ -36,7 +36,7 @@ def list_stored_weights(pool_path: Path, revisions: list[Revision]) -> set[int]:
     return {item.number for item in revisions if f"{item.weights.digest}-{item.weights.size}.k{FULL_COPY}" in names}
 
 
-async def wait_for_deletions(pool: TrainingPool, pool_path: Path, snapshots: set[int]) -> set[int]:
+async def wait_for_deletions(pool: PoolFixture, pool_path: Path, snapshots: set[int]) -> set[int]:
     """Return the revisions in use, once the nodes have the weights of no others than those and ``snapshots``."""
     revisions, record = await list_revisions(pool), (await pool.administrator.get_round()).record.message
     used = {len(revisions) - 1, record.base_revision, record.best_revision}
@@ -50,7 +50,7 @@ async def wait_for_deletions(pool: TrainingPool, pool_path: Path, snapshots: set
 
 async def test_revisions_without_stored_weights_are_exported_reverted_to_and_restored(pool_path, tmp_path):
     round_count = SNAPSHOT_INTERVAL + 4
-    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+    async with PoolFixture(pool_path, 3, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             for round_number in range(1, round_count + 1):
@@ -81,7 +81,7 @@ async def test_revisions_without_stored_weights_are_exported_reverted_to_and_res
 
 
 async def test_backup_saves_the_weights_that_follow_a_lost_update(pool_path, tmp_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a")
         await pool.run_round(1)
         update = (await pool.administrator.get_head()).message.update
@@ -97,7 +97,7 @@ async def test_restore_keeps_the_weights_of_a_revision_after_the_backup(pool_pat
     (archive := tmp_path / "archive" / "v1").mkdir(parents=True)
     storage = StorageOptions(archive_url=str(archive.parent) if has_archive else "")
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
-    async with TrainingPool(pool_path, 1, quorum=1, options=options) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1, options=options) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await pool.wait_for_finality()

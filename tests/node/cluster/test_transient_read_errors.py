@@ -4,8 +4,9 @@ import pytest
 
 from coframe.node.etcd.log_store import EPOCH_FILE_NAME
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log
 from tests.node.cluster.test_damaged_metadata import VALUE, create_shared_record, kill_all_nodes, make_unreadable
+from tests.support.clusters import MetadataCluster
+from tests.support.waiting import wait_for_log
 
 
 @pytest.mark.parametrize("name", [EPOCH_FILE_NAME, DATABASE_PATH], ids=str)

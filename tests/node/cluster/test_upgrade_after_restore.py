@@ -6,12 +6,12 @@ from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.cli.pool.upgrade_check import find_outdated_programs
 from tests.node.cluster.test_restore import restore_cluster, run_command
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.pool import PoolFixture
 
 
 @pytest.mark.parametrize("has_lost_round", [False, True])
 async def test_site_that_may_have_taken_part_in_a_lost_round_blocks_an_upgrade(pool_path, has_lost_round):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, pool_path.parent / "backup")

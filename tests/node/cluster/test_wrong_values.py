@@ -31,9 +31,11 @@ from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.blobs import StorageOptions, read_maintenance_status
 from coframe.storage.clock import get_unix_time_ms
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
 from tests.node.cluster.test_guard import ADDRESSES
-from tests.node.cluster.training_pool import TrainingPool
+from tests.support.clusters import MetadataCluster
+from tests.support.definitions import build_untrained_definition
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_for_log, wait_until
 
 INVALID_HOSTS = ["node-3..test", "a.test.", "a.-b.test", 64 * "a" + ".test", 127 * "a." + "a", "xn--a.test"]
 INVALID_HOSTS += ["10.0.1", "10.0.0.256", "010.0.0.1", "7400", "0.0.0.0", "[::]", "[:::1]", "224.0.0.1"]
@@ -52,7 +54,7 @@ def test_ordinary_hosts_are_valid():
 
 
 async def test_a_pool_that_has_stored_an_invalid_host_serves_and_takes_the_correction(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         initial = read_node_set(pool_path / "node-0")
         target = (*initial.nodes, *(build_address(f"node-{index}..test", 7400) for index in (1, 2)))
@@ -89,7 +91,7 @@ async def test_rounds_expire_only_once_all_nodes_have_a_retention(pool_path):
             cluster.start_node(index)
         await cluster.wait_until_ready()
 
-    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+    async with PoolFixture(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a")
         await pool.run_round(1)
         await pool.run_round(2)
@@ -168,7 +170,7 @@ async def test_a_clone_of_a_running_node_leaves_its_member_alone(pool_path):
 
 
 async def test_a_clone_of_a_running_single_node_does_not_start(pool_path):
-    async with TrainingPool(pool_path, 1, quorum=1):
+    async with PoolFixture(pool_path, 1, quorum=1):
         clone_path = shutil.copytree(pool_path / "node-0", pool_path / "clone")
         async with LocalCluster(pool_path):
             result = subprocess.run([*NODE_COMMAND, clone_path], capture_output=True, text=True, timeout=20)

@@ -13,8 +13,8 @@ from coframe.model.layout import get_parameter_count
 from coframe.node.rounds.opener import Opener, get_site_bytes
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.model_config import DeltaEncoding
-from tests.administration.live_pool import create_definition
 from tests.storage.blobs.store_cluster import PartReader, count_stored_bytes, create_blob, wait_until
+from tests.support.definitions import create_definition
 
 
 @pytest.mark.parametrize("encoding", get_args(DeltaEncoding))

@@ -1,96 +1,44 @@
-"""A pool of real node processes and real site clients, which a test drives one round at a time."""
+"""A synchronous interface to ``PoolFixture``, for tests of commands, which start their own event loops."""
 
 import asyncio
 import json
 import ssl
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import AsyncExitStack, closing, contextmanager
+from contextlib import (
+    closing,
+    contextmanager,
+)
 from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
-from click.testing import CliRunner
-from msgspec.structs import replace
-
-from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.definition import PoolDefinition
-from coframe.cli.syntax.root import ROOT_GROUP
-from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.credentials import Credentials
 from coframe.client.transport import PoolClient
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
-from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, ReviewPolicy
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import RoundReport
-from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.warehouse import generate_episodes
 from coframe.site.client import SiteClient
-from coframe.site.contributor import Contribution, Contributor, TrainingJob
+from coframe.site.contributor import Contributor
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture, set_last_round
 
 T = TypeVar("T")
 
-OPEN_GATES = [
-    "--set=gates.residual_limit=inf",
-    "--set=gates.regression_limit=inf",
-    "--set=gates.no_gain_weight=1",
-    "--set=gates.max_penalty=0",
-] + [
-    f"--set=gates.{name}_limit=inf"
-    for gate in ("one_step", "five_step", "growth")
-    for name in (gate, f"{gate}_full_weight")
-]
 
+class BlockingPool:
+    """The event loop of ``fixture`` runs only during a call, and the administrator has no witness."""
 
-def remove_gate_limits(gates: GateConfig) -> GateConfig:
-    """Return gates of the newest format version that accept the poor deltas of very few steps."""
-    review = ReviewPolicy(max_penalty=0, no_gain_weight=FULL_WEIGHT)
-    return GateConfig(review=review, momentum=gates.momentum, contraction=IncreaseGate(), coalitions=gates.coalitions)
-
-
-class WrongRootContributor(Contributor):
-    def build_contribution(self, job: TrainingJob) -> Contribution:
-        return Contribution(super().build_contribution(job).payload, "11" * 32)
-
-
-def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
-    return create_pool_definition(
-        MODEL_PRESETS["small"],
-        Recipe(local_steps),
-        RoundPolicy(quorum, interval_ms=0, deadline_ms=300_000, extension_ms=0),
-        seed=1,
-        cache_directory=get_cache_directory(),
-        require_improvement=False,
-    )
-
-
-def invoke_command(*arguments: object) -> str:
-    """Run ``coframe`` in this process and return its standard output. A ``CoframeError`` propagates."""
-    result = CliRunner().invoke(ROOT_GROUP, list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.stdout
-
-
-class LivePool:
-    def __init__(self, directory: Path, definition: PoolDefinition, node_count: int, runner: asyncio.Runner) -> None:
-        self.directory = directory
-        self.definition = definition
-        options = NodeOptions(api_worker_count=2, evaluator_thread_count=2)
-        self.admin_directory = directory / "pool" / "admin"
-        if self.admin_directory.exists():  # An earlier release has stored the pool.
-            self.credentials = load_credentials(self.admin_directory)
-        else:
-            self.credentials = create_pool(directory / "pool", definition, node_count, options=options, last_round=0)
-        self.cluster = LocalCluster(directory / "pool")
-        self.sites: dict[str, SiteClient] = {}
-        self.stack = AsyncExitStack()
+    def __init__(self, fixture: PoolFixture, definition: PoolDefinition, runner: asyncio.Runner) -> None:
+        self.fixture, self.definition, self._runner = fixture, definition, runner
+        self.directory, self.admin_directory = fixture.directory.parent, fixture.admin_directory
+        self.credentials, self.cluster, self.sites = fixture.credentials, fixture.cluster, fixture.sites
         self.round_number = 0
-        self._runner = runner
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return self._runner.run(coroutine)
@@ -137,15 +85,14 @@ class LivePool:
 
     def open_site(self, name: str, directory: Path, contributor: Contributor | None = None) -> Path:
         contributor = contributor or Contributor(self.create_source(100 + len(self.sites)))
-        client = SiteClient(directory, load_credentials(directory), contributor)
-        self.sites[name] = self.run_coroutine(self.stack.enter_async_context(client))
+        self.run_coroutine(self.fixture.load_site(name, directory, contributor))
         return directory
 
     def open_round(self) -> None:
         self.round_number += 1
 
         async def raise_last_round(client: PoolClient) -> None:
-            await client.put_settings(replace(await client.get_settings(), last_round=self.round_number))
+            await set_last_round(client, self.round_number)
             await client.get_round(self.round_number - 1, 20_000)
 
         self.call_api(raise_last_round)
@@ -171,12 +118,15 @@ class LivePool:
 
 
 @contextmanager
-def start_pool(directory: Path, definition: PoolDefinition, node_count: int = 1) -> Iterator[LivePool]:
+def start_pool(directory: Path, definition: PoolDefinition, node_count: int = 1) -> Iterator[BlockingPool]:
+    async def create_fixture() -> PoolFixture:
+        options = NodeOptions(api_worker_count=2, evaluator_thread_count=2)
+        return PoolFixture(directory / "pool", node_count, options=options, definition=definition, starts_witness=False)
+
     with asyncio.Runner() as runner:
-        pool = LivePool(directory, definition, node_count, runner)
+        fixture = runner.run(create_fixture())
         try:
-            runner.run(pool.stack.enter_async_context(pool.cluster))
-            runner.run(pool.cluster.wait_until_ready())
-            yield pool
+            runner.run(fixture.start_nodes())
+            yield BlockingPool(fixture, definition, runner)
         finally:
-            runner.run(pool.stack.aclose())
+            runner.run(fixture.aclose())
