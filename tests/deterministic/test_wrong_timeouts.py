@@ -3,10 +3,11 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
 from coframe.node.api.slots import SlotTransitions
-from coframe.node.rounds import result_builder
+from coframe.node.rounds import offenses
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
@@ -85,7 +86,7 @@ def test_timeout_that_one_region_writes_alone_is_no_offense(monkeypatch, reason,
 
     monkeypatch.setattr(TimeoutRecorder, "record_timeouts", record_alone)
     if is_reverted:
-        monkeypatch.setattr(result_builder, "mark_unconfirmed_timeouts", lambda *arguments: arguments[-1])
+        monkeypatch.setattr(offenses, "_is_attested", lambda *_: True)
     reports = run_wrong_timer(monkeypatch, reason)
     assert [item.verdict.refusal.reason for item in list_victims_submissions(reports)] == [reason] * ROUND_COUNT
     assert (VICTIM in reports[-1].standings) == is_reverted
@@ -100,17 +101,34 @@ def test_round_time_that_one_region_advances_costs_no_allowance(monkeypatch, is_
     assert (VICTIM in reports[-1].standings) == is_reverted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slot has no signature of its site for an answer")
-def test_answer_that_the_receiving_host_replaces_is_no_offense(monkeypatch):
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_answer_that_the_receiving_host_replaces_is_no_offense(monkeypatch, is_reverted):
     append_answer = SlotTransitions.append_answer
 
-    async def append_earlier_answer(transitions, state, slot, answer, *content):
+    async def append_earlier_answer(transitions, state, slot, answer, signature, *content):
         is_replaced = slot.participant == VICTIM and len(slot.answers) == EXCHANGE_COUNT - 1
         return await append_answer(
-            transitions, state, slot, *((slot.answers[0],) if is_replaced else (answer, *content))
+            transitions, state, slot, *((slot.answers[0], signature) if is_replaced else (answer, signature, *content))
         )
 
     monkeypatch.setattr(SlotTransitions, "append_answer", append_earlier_answer)
+    monkeypatch.setattr(Checker, "report_violation", lambda *_: None)
+    if is_reverted:
+        monkeypatch.setattr(offenses, "are_answers_signed", lambda *_: True)
+    report, _, _ = run_regions(0, "aabbc", behaviors=(Behavior.HONEST,) * 3 + (Behavior.FORGER,))
+    assert report.standings.keys() == {"forger3", *[VICTIM] * is_reverted}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dropped and a withheld answer leave equal records")
+def test_answer_that_the_receiving_host_drops_is_no_offense(monkeypatch):
+    append_answer = SlotTransitions.append_answer
+
+    async def drop_last_answer(transitions, state, slot, answer, *arguments):
+        if slot.participant == VICTIM and len(slot.answers) == EXCHANGE_COUNT - 1:
+            return state, replace(slot, answers=(*slot.answers, answer))
+        return await append_answer(transitions, state, slot, answer, *arguments)
+
+    monkeypatch.setattr(SlotTransitions, "append_answer", drop_last_answer)
     monkeypatch.setattr(Checker, "report_violation", lambda *_: None)
     report, _, _ = run_regions(0, "aabbc", behaviors=(Behavior.HONEST,) * 3)
     assert VICTIM not in report.standings

@@ -173,7 +173,7 @@ class Submission(HashedMessage, frozen=True):
     answers: tuple[BlobRef, ...]
     verdict: Verdict
     decided_at_ms: Count  # Unix time on the deciding node; for diagnosis only.
-    is_unconfirmed: Literal[True] | UnsetType = UNSET  # Version 5. A timeout that one of several regions has observed.
+    is_unconfirmed: Literal[True] | UnsetType = UNSET  # Version 5. The refusal rests on one of several regions.
 
     @property
     def participant(self) -> str:

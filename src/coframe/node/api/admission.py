@@ -23,6 +23,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -218,6 +219,7 @@ class Admission:
         round_number: int,
         exchange_index: int,
         digest: str,
+        signature: AnswerSignature,
         require_size: Callable[[int], int],
         body: RequestBody,
         offset: int = 0,
@@ -249,7 +251,7 @@ class Admission:
                             count.add_bytes(participant, byte_count, size_limit)
 
                         body.after_read = check_read
-                        state, slot = await self._receive_answer(state, slot, answer, body, offset)
+                        state, slot = await self._receive_answer(state, slot, answer, signature, body, offset)
         if exchange_index < len(slot.answers) and slot.answers[exchange_index].digest != digest:
             recorded = slot.answers[exchange_index].digest
             message = f"answer {exchange_index} has hash {digest}, but {recorded} is already recorded"
@@ -368,7 +370,7 @@ class Admission:
             raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
 
     async def _receive_answer(
-        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody, offset: int
+        self, state: RoundState, slot: Slot, answer: BlobRef, signature: AnswerSignature, body: RequestBody, offset: int
     ) -> tuple[RoundState, Slot]:
         site = self._get_site(slot.participant)
         answers = site.answers[len(slot.answers)]
@@ -384,7 +386,7 @@ class Admission:
             if is_last:
                 await self._records.store_inline_answers(set(slot.answers) - site.stored_answers)
             reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
-            return await self._slots.append_answer(state, slot, answer)
+            return await self._slots.append_answer(state, slot, answer, signature)
 
         async def record_while_storing() -> tuple[RoundState, Slot]:
             content, writes = bytearray(), list[asyncio.Task[tuple[RoundState, Slot]]]()
@@ -393,7 +395,7 @@ class Admission:
                 byte_count = await read_body(buffer, timeout_s)
                 content.extend(buffer[:byte_count])
                 if byte_count and len(content) == answer.size and hash_bytes(content) == answer.digest:
-                    writes.append(start_task(self._slots.append_answer(state, slot, answer, bytes(content))))
+                    writes.append(start_task(self._slots.append_answer(state, slot, answer, signature, bytes(content))))
                 return byte_count
 
             await self._store_answer(slot, answer, read_and_record, offset)

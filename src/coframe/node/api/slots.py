@@ -16,6 +16,7 @@ from coframe.node.api.commitment_checks import check_commitment
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Challenge
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
@@ -178,7 +179,7 @@ class SlotTransitions:
         return state, slot
 
     async def append_answer(
-        self, state: RoundState, slot: Slot, answer: BlobRef, content: bytes | None = None
+        self, state: RoundState, slot: Slot, answer: BlobRef, signature: AnswerSignature, content: bytes | None = None
     ) -> tuple[RoundState, Slot]:
         """Record ``answer``, unless its challenge has got another answer or the slot a verdict.
 
@@ -187,6 +188,8 @@ class SlotTransitions:
         exchange_index = len(slot.answers)
         while slot.is_pending and len(slot.answers) == exchange_index:
             answered = replace(slot, answers=(*slot.answers, answer))
+            if state.require_record().anchor_hash:
+                answered = replace(answered, answer_signatures=(*(slot.answer_signatures or ()), signature))
             if await self._ledger.swap_slot(slot, answered, inline_answer=content):
                 reach_crash_point(CrashPoint.AFTER_ANSWER_RECORDED)
                 if len(answered.answers) < EXCHANGE_COUNT:

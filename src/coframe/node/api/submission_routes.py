@@ -8,6 +8,7 @@ from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.rounds.ending import abort_round
+from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
@@ -59,13 +60,17 @@ async def put_payload(call: Call, member: Member) -> SubmissionStatus:
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    round_number, body = call.get_count("round_number"), RequestBody(call.request)
+    round_number, exchange_index = call.get_count("round_number"), call.get_count("exchange_index")
+    _, public_key, request_signature, _ = call.request.headers["Authorization"].split()
+    signature, body = AnswerSignature(public_key, request_signature, call.request.raw_path), RequestBody(call.request)
+    signature.check_target(round_number, exchange_index)
     with call.context.transfers.track_transfer(call.request, member.name, round_number, body, is_audit=True):
         return await call.context.admission.record_answer(
             member.name,
             round_number,
-            call.get_count("exchange_index"),
+            exchange_index,
             call.require_body_hash(),
+            signature,
             call.require_body_size,
             body,
             call.get_count("offset", 0),

@@ -20,10 +20,10 @@ from coframe.formats import get_round_format
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.ending import Combination, RoundEnding, SignedEnding, build_ending, build_report
+from coframe.node.rounds.offenses import mark_unconfirmed_refusals
 from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, Plan, Reducer, compute_twice
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
-from coframe.node.rounds.timeouts import mark_unconfirmed_timeouts
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, Slot
 from coframe.node.state.records import Records
@@ -132,7 +132,8 @@ class ResultBuilder:
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
         active, state, submissions, accepted = sealed
         if active.record.anchor_hash:
-            submissions = mark_unconfirmed_timeouts(self._runtime.keys.trust_root, active.table.slots, submissions)
+            roster, slots = await self._records.get_roster(active.record.roster), active.table.slots
+            submissions = await mark_unconfirmed_refusals(self._runtime, self._ledger, roster, slots, submissions)
         context, gates = active.accumulator.context, active.config.gates
         store = _RoundBlobs(self._runtime.blobs, active.record)
         rules = get_round_format(active.record.version).combining

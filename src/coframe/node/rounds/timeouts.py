@@ -1,12 +1,11 @@
 """Records the audits that have timed out. With several regions, only a timeout that two have observed is an offense."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 from aiohttp import web
 from msgspec import UNSET, UnsetType
-from msgspec.structs import replace
 
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
@@ -22,9 +21,8 @@ from coframe.node.state.records import Records
 from coframe.protocol.attestations import VerdictDigest
 from coframe.protocol.encoding import Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
-from coframe.protocol.rounds import Refusal, Submission, Verdict
+from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.signatures import Signed
-from coframe.protocol.trust import TrustRoot
 
 TIMEOUTS_PATH = "/timeouts"
 TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
@@ -38,23 +36,6 @@ Confirmation = tuple[Refusal, Signed[VerdictDigest]]
 class TimeoutRequest(Message, frozen=True):
     round_number: Count
     refusals: dict[str, Refusal]  # By participant.
-
-
-def mark_unconfirmed_timeouts(
-    trust_root: TrustRoot, slots: Mapping[str, Slot], submissions: Iterable[Submission]
-) -> list[Submission]:
-    def is_confirmed(slot: Slot, verdict: Verdict) -> bool:
-        if verdict.refusal is None or verdict.refusal.reason not in TIMEOUT_REASONS:
-            return True
-        with suppress(RefusalError):
-            attestation = slot.attestation and trust_root.verify_stored_message(slot.attestation, 2)
-            return attestation == compute_verdict_digest(slot, verdict)
-        return False
-
-    return [
-        item if is_confirmed(slots[item.participant], item.verdict) else replace(item, is_unconfirmed=True)
-        for item in submissions
-    ]
 
 
 class TimeoutRecorder:

@@ -31,15 +31,18 @@ from coframe.node.state.change_records import (
     REQUEST_HASH_KEY,
     build_change,
     build_indexed_records,
+    decode_changes,
 )
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.node.state.node_set import NODE_REQUEST_KEY
 from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
 from coframe.protocol.administration import CarryoverClaim, build_first_anchor
+from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.approvals import SettingsChange
 from coframe.protocol.attestations import VerdictDigest
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import (
     Count,
@@ -209,6 +212,7 @@ class Slot(Message, frozen=True):
     decided_at_ms: Count = 0
     version: Literal[1] = 1
     attestation: Signed[VerdictDigest] | UnsetType = UNSET  # Of the two regions that computed ``verdict``.
+    answer_signatures: tuple[AnswerSignature, ...] | UnsetType = UNSET  # With several regions, one for each answer.
 
     @property
     def participant(self) -> str:
@@ -627,6 +631,11 @@ class Ledger:
 
     async def count_stored_changes(self) -> int:
         return len(await self._metadata.list_keys(CHANGE_PREFIX))
+
+    async def list_stored_requests(self) -> list[SignedRequest]:
+        """Return the requests behind the changes that no opening has used, oldest first."""
+        changes = decode_changes(await self._metadata.get_prefix(CHANGE_PREFIX))
+        return [changes[position].request for position in sorted(changes)]
 
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
