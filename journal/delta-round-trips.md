@@ -79,4 +79,4 @@ Two of the designs above were then built, for distant regions only.
 So the measured figure misses the goal of 10. We did not divide the excess between CPU time and the congestion window of the third answer's 1.5 MB. The first round takes 21, on new connections.
 In this run the third region held etcd's leader, so both checking nodes were followers. A leader in a checking region would save its sites four round trips.
 
-An abort on disks that refuse even an answer's 21 kB can leave a listed answer without a blob, because it must end the round.
+An abort must end the round also on disks that refuse an answer's 21 kB. Its report [omits such an answer](bugs/abort-lists-absent-answer.md).
