@@ -39,6 +39,8 @@ def search_schedules(
     first_seed += FIRST_REGION_SEED * regions
     candidates = range(first_seed, first_seed + count * len(PROFILES))
     seeds = [seed for seed in candidates if profile in (None, get_profile(seed))][:count]
+    if len(seeds) < count:
+        raise typer.BadParameter(f"only {len(seeds)} seeds from {first_seed} on have the profile {profile!r}")
     started_at, kinds = time.monotonic(), Counter()
     for seed, violation in search_seeds(seeds, mutation, processes):
         kinds[violation.kind] += 1

@@ -18,7 +18,7 @@ from tests.logs.writers import write_random_logs
 from tests.release.previous_release import run_release
 
 # What ``site join`` and the first start of the daemon store, without a pool.
-_PROGRAM = """
+STORE_SITE_PROGRAM = """
 import json, pathlib, sys
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
@@ -67,7 +67,7 @@ def start_site(directory):
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 async def test_site_keeps_its_limits_camera_and_held_out_episodes(tmp_path, release):
     write_random_logs(tmp_path / "logs/picking.hdf5", 30)
-    await run_release(release, "-c", _PROGRAM, tmp_path, release)
+    await run_release(release, "-c", STORE_SITE_PROGRAM, tmp_path, release)
     min_local_steps, held_out = json.loads((tmp_path / "expected.json").read_text())
     has_split = release >= "0.3"
     if has_split:  # Most episodes now have another camera.
@@ -92,7 +92,7 @@ async def test_limit_that_was_relaxed_since_the_last_start_is_not_followed_after
         raise InterruptedError
 
     write_random_logs(tmp_path / "logs/picking.hdf5", 2)
-    await run_release("0.4.0", "-c", _PROGRAM, tmp_path, "0.4.0")
+    await run_release("0.4.0", "-c", STORE_SITE_PROGRAM, tmp_path, "0.4.0")
     for name, old, new in (("site.toml", "moments = 999", "moments = 9999"), (".coframe-limits.json", ":7", ":3")):
         (tmp_path / name).write_text((tmp_path / name).read_text().replace(old, new))
     with monkeypatch.context() as patches, pytest.raises(InterruptedError):
@@ -105,7 +105,7 @@ async def test_limit_that_was_relaxed_since_the_last_start_is_not_followed_after
 
 async def test_site_keeps_its_action_topic_although_its_bags_are_absent_at_the_upgrade(tmp_path):
     write_bag(tmp_path / "logs", "picking", joints=JOINTS)
-    await run_release("0.4.0", "-c", _PROGRAM, tmp_path, "0.4.0")
+    await run_release("0.4.0", "-c", STORE_SITE_PROGRAM, tmp_path, "0.4.0")
     for name in ("sorting", "stacking"):
         write_bag(tmp_path / "logs", name, topics=("/leader/commands",), joints=JOINTS)
     shutil.move(tmp_path / "logs/picking", tmp_path / "absent")
