@@ -1,10 +1,15 @@
 """python -m benchmarks.promise_check --help"""
 
 import json
+import os
+import shutil
 import signal
+import subprocess
 import sys
+import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -14,29 +19,29 @@ import typer
 from coframe.testbed.population import draw_population
 from coframe.testbed.workload import Workload
 
-from . import campaigns
+from .campaigns import CAMPAIGNS, THREE_REGIONS, Campaign, draw_campaign
 from .checks import CHECKS, check_schedule
-from .links import NamespacePool, degrade_links, inject_fault_pairs
 from .mistakes import check_mistakes
 from .momentum import check_momentum
 from .mutations import MUTATIONS
+from .network import UNSHARE_COMMAND, NamespacePool
 from .pieces import list_intact_pieces
-from .processes import NEW_PROGRAM, LocalPool, Program
+from .processes import LocalPool
 from .record import Record
-from .rollbacks import check_rollbacks
 from .rosters import check_rosters
-from .scenarios import check_members, check_upgrade
+from .scenarios import check_members
+from .simulated_sites import SimulatedSites
+from .site_programs import SitePrograms
 
-MAX_PRINTED_VIOLATIONS = 4
-CAMPAIGNS = {
-    "restarts": campaigns.lose_disks_during_restarts,
-    "resizing": campaigns.lose_disks_during_resizing,
-    "margins": campaigns.exhaust_margins_during_resizing,
-    "upgrade": campaigns.lose_disks_during_upgrade,
-    "links": degrade_links,
-    "pairs": inject_fault_pairs,
+MAX_PRINTED_VIOLATIONS = 6  # For each check.
+CORES_PER_CAMPAIGN = 2.5
+CAMPAIGN_TIMEOUT_S = 690
+SCENARIOS: dict[str, Callable[[LocalPool], Iterator[str]]] = {
+    "members": check_members,
+    "momentum": check_momentum,
+    "rosters": check_rosters,
+    "mistakes": check_mistakes,
 }
-NAMESPACE_CAMPAIGNS = ("links", "pairs")  # A majority always works in these.
 
 app = typer.Typer(pretty_exceptions_enable=False)
 
@@ -55,8 +60,28 @@ def load_record(directory: Path, inventory_paths: list[Path]) -> Record:
     return record
 
 
-def build_old_program(path: Path) -> Program:
-    return "env", "-u", "PYTHONPATH", str(path.absolute())
+def check_record(record: Record, has_outages: bool) -> Iterator[str]:
+    requests, submissions = record.list_events("request"), record.index_submissions().values()
+    verdicts = Counter((item["verdict"]["refusal"] or {"reason": "accepted"})["reason"] for item in submissions)
+    fault_count = sum(event["phase"] == "injected" for event in record.list_events("fault"))
+    print(f"{len(record.reports)} rounds, {len(record.revisions) - 1} revisions, {fault_count} faults of the workload")
+    print(f"verdicts {dict(verdicts)}; lost rounds {sorted(record.lost_rounds)}")
+    print(f"{len(requests)} requests, statuses {dict(Counter(event.get('status') for event in requests))}")
+    print(f"{sum(map(len, record.piece_inventories))} intact pieces on {len(record.piece_inventories)} disks")
+    print(f"seconds between openings: {list(record.measure_opening_gaps().values())}")
+    for check in CHECKS:
+        violations = [] if has_outages and check is check_schedule else list(check(record))
+        for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+            yield f"{check.__name__} (1 of {len(violations)}): {violation}"
+
+
+def report_violations(violations: Iterator[str]) -> None:
+    has_violation = False
+    for violation in violations:
+        has_violation = True
+        print("VIOLATION:", violation, flush=True)
+    print("Failed" if has_violation else "Passed")
+    sys.exit(has_violation)
 
 
 @app.command("inventory")
@@ -72,24 +97,7 @@ def check_run(
     outages: Annotated[bool, typer.Option(help="A majority was down at times, so rounds may open late.")] = False,
 ) -> None:
     """Check the output directory of `coframe simulate`. A local run needs --keep-pool for the redundancy check."""
-    record = load_record(directory, inventory or [])
-    requests, submissions = record.list_events("request"), record.index_submissions().values()
-    verdicts = Counter((item["verdict"]["refusal"] or {"reason": "accepted"})["reason"] for item in submissions)
-    fault_count = sum(event["phase"] == "injected" for event in record.list_events("fault"))
-    print(f"{len(record.reports)} rounds, {len(record.revisions) - 1} revisions, {fault_count} faults of the workload")
-    print(f"verdicts {dict(verdicts)}")
-    print(f"{len(requests)} requests, statuses {dict(Counter(event.get('status') for event in requests))}")
-    print(f"{sum(map(len, record.piece_inventories))} intact pieces on {len(record.piece_inventories)} disks")
-    print(f"seconds between openings: {list(record.measure_opening_gaps().values())}")
-    violation_count = 0
-    for check in CHECKS:
-        if outages and check is check_schedule:
-            continue
-        violations = list(check(record))
-        violation_count += len(violations)
-        print(f"{check.__name__}: {len(violations)}", *violations[:MAX_PRINTED_VIOLATIONS], sep="\n    ")
-    if violation_count:
-        sys.exit(1)
+    report_violations(check_record(load_record(directory, inventory or []), outages))
 
 
 @app.command("mutate")
@@ -103,83 +111,75 @@ def check_mutations(directory: Path) -> None:
         violation = next((message for message in check(record) if message not in known), None)
         missed_count += violation is None
         print(f"{mutation.__name__}: {check.__name__}: {(violation or 'NOT REPORTED')[:100]}")
-    sys.exit(missed_count > 0)
+    unmutated = set(CHECKS) - {check for _, check in MUTATIONS}
+    print(f"{len(MUTATIONS)} mutations, {missed_count} not reported; checks without one: {len(unmutated)}")
+    sys.exit(bool(missed_count or unmutated))
+
+
+def check_campaign(pool: NamespacePool, campaign: Campaign, seed: int) -> Iterator[str]:
+    print(f"{campaign}, {seed=}", flush=True)
+    runner = (SitePrograms if campaign.has_site_programs else SimulatedSites)(pool, campaign.regions, seed)
+    yield from runner.run_steps(campaign.steps.split())
+    yield from runner.finish_campaign()
+    pool.kill_processes(*pool.processes)
+    if isinstance(runner, SimulatedSites):
+        yield from check_record(load_record(runner.run_directory, []), has_outages=False)
 
 
 @app.command("campaign")
-def check_campaign(
-    name: Annotated[str, typer.Argument(help=" or ".join(CAMPAIGNS))],
+def run_campaign(
     directory: Path,
+    name: Annotated[str | None, typer.Option(help=f"One of the suite's: {', '.join(CAMPAIGNS)}.")] = None,
+    steps: Annotated[str | None, typer.Option(help="See steps.py. By default, random episodes.")] = None,
     node_count: int = 3,
-    round_count: int = 12,
-    seed: int = 43,
-    first_port: int = 17400,
-    workload: Path = Path(__file__).parent / "workloads/external-uploads.toml",
-    old_program: Annotated[Path | None, typer.Option(help="For `upgrade`: the `coframe` of release 0.2.0.")] = None,
+    regions: Annotated[str, typer.Option(help="One letter for each of 7 node indexes.")] = THREE_REGIONS,
+    site_programs: Annotated[bool, typer.Option(help="Run `coframe site run`, not simulated sites.")] = False,
+    episode_count: int = 6,
+    seed: int = 1,
 ) -> None:
-    """Inject faults under load, and check the record. `links` and `pairs` need root and `unshare --net --mount`."""
-    if (name == "upgrade") != (old_program is not None):
-        raise typer.BadParameter("--old-program is required for the campaign `upgrade`, and only for it")
-    program = NEW_PROGRAM if old_program is None else build_old_program(old_program)
-    overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}
-    with NamespacePool(directory, node_count) if name in NAMESPACE_CAMPAIGNS else LocalPool(directory) as pool:
-        exit_code = campaigns.run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port, program)
-    print(f"simulate exited with {exit_code}")
-    check_run(directory / "run", outages=name not in NAMESPACE_CAMPAIGNS)
-    sys.exit(exit_code)
+    """Inject faults under load, and check the record. It needs `unshare`, `ip` and `tc`."""
+    if os.getpid() != 1:
+        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, "-m", str(__package__), *sys.argv[1:]])
+    if name is not None:
+        campaign = CAMPAIGNS[name]
+    elif steps is not None:
+        campaign = Campaign(node_count, steps, regions, site_programs)
+    else:
+        campaign = draw_campaign(node_count, regions, seed, episode_count)
+    with NamespacePool(directory, campaign.node_count) as pool:
+        report_violations(check_campaign(pool, campaign, seed))
 
 
-def report_violations(violations: Iterator[str]) -> None:
-    violation_count = 0
-    for violation in violations:
-        violation_count += 1
-        print("VIOLATION:", violation, flush=True)
-    print(f"{violation_count} violations")
-    sys.exit(violation_count > 0)
+@app.command("suite")
+def run_suite(directory: Path, seed: int = 1) -> None:
+    """Run the campaigns of campaigns.py in parallel. One that passes leaves only its log in DIRECTORY."""
+    directory.mkdir(parents=True)
+
+    def run_named_campaign(name: str) -> bool:
+        log_path, started_s = directory / f"{name}.log", time.monotonic()
+        arguments = "campaign", str(directory / name), f"--name={name}", f"--seed={seed}"
+        command = "timeout", "--signal=KILL", str(CAMPAIGN_TIMEOUT_S), sys.executable, "-m", str(__package__)
+        with log_path.open("wb") as log:
+            exit_code = subprocess.run([*command, *arguments], stdout=log, stderr=log, check=False).returncode
+        lines = log_path.read_text().splitlines()
+        if has_passed := exit_code == 0 and lines[-1:] == ["Passed"]:
+            shutil.rmtree(directory / name)
+        details = [] if has_passed else [line for line in lines if line.startswith("VIOLATION")] or lines[-1:]
+        outcome = "passed" if has_passed else f"FAILED with exit code {exit_code}"
+        print(f"{name}: {outcome} after {time.monotonic() - started_s:.0f} s", *details, sep="\n    ", flush=True)
+        return has_passed
+
+    with ThreadPoolExecutor(max(1, int(len(os.sched_getaffinity(0)) / CORES_PER_CAMPAIGN))) as executor:
+        passed_count = sum(executor.map(run_named_campaign, CAMPAIGNS))
+    print(f"{passed_count} of {len(CAMPAIGNS)} campaigns passed")
+    sys.exit(passed_count < len(CAMPAIGNS))
 
 
-@app.command("members")
-def run_members_scenario(directory: Path, logs: Path) -> None:
-    """Check who reads a delta, key rotation, revocation, backup and restore. LOGS is the data set of docs/site.md."""
+@app.command("scenario")
+def run_scenario(name: Annotated[str, typer.Argument(help=", ".join(SCENARIOS))], directory: Path) -> None:
+    """Follow procedures of the manual on three nodes, one round at a time."""
     with LocalPool(directory) as pool:
-        report_violations(check_members(pool, logs.absolute()))
-
-
-@app.command("momentum")
-def run_momentum_scenario(directory: Path) -> None:
-    """Check momentum and the best revision under an archive, retention, skips, aborts, reverts and restores."""
-    with LocalPool(directory) as pool:
-        report_violations(check_momentum(pool))
-
-
-@app.command("rosters")
-def run_rosters_scenario(directory: Path) -> None:
-    """Check the default quorum, who reads the pool log, and that a restore keeps revocations and suspensions."""
-    with LocalPool(directory) as pool:
-        report_violations(check_rosters(pool))
-
-
-@app.command("rollbacks")
-def run_rollbacks_scenario(
-    directory: Path, logs: Path, steps: list[str], node_count: int = 3, first_port: int = 17400
-) -> None:
-    """Run STEPS under load, such as: snapshot rotate-node-key round rollback runbook check replay."""
-    with LocalPool(directory) as pool:
-        report_violations(check_rollbacks(pool, logs.absolute(), node_count, first_port, steps))
-
-
-@app.command("mistakes")
-def run_mistakes_scenario(directory: Path) -> None:
-    """Give each command of a running pool one wrong value."""
-    with LocalPool(directory) as pool:
-        report_violations(check_mistakes(pool))
-
-
-@app.command("upgrade")
-def run_upgrade_scenario(directory: Path, logs: Path, old_program: Path) -> None:
-    """Write a pool with OLD_PROGRAM, the `coframe` of release 0.1.0 or 0.2.0, and upgrade it during an open round."""
-    with LocalPool(directory) as pool:
-        report_violations(check_upgrade(pool, logs.absolute(), build_old_program(old_program)))
+        report_violations(SCENARIOS[name](pool))
 
 
 signal.signal(signal.SIGTERM, signal.default_int_handler)  # LocalPool then kills its processes.

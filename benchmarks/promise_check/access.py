@@ -16,17 +16,22 @@ SITE_TARGETS = (
         f"/v1/{name}"
         for name in ("head", "round?version=5", "member", "readers", "cosignatures", "capacity", "discontinuities")
     ),
+    *("/v1/readers/history", "/v1/next-round", "/v1/trust", "/v1/node-urls"),
     *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000"),
 )
 ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry")
 PRIVILEGED_ROUTES = {
     "GET": (
         *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "discontinuity", "backup-state")),
+        *(f"/v1/admin/{name}" for name in ("events?start=0", "proposals", "request-hash", "keys", "nodes/storage")),
         *("/v1/status", "/v1/status/members", "/v1/status/recovery", "/v1/status/error-reports"),
         *("/dashboard", "/dashboard/sites", "/dashboard/rounds/1", "/metrics"),
     ),
     "PUT": (*(f"/v1/admin/{name}" for name in ("members", "settings", "config", "assets", "nodes")), "/v1/cosignature"),
-    "POST": tuple(f"/v1/admin/{name}" for name in ("revocations", "reinstatements", "rounds/1/abort", "discontinuity")),
+    "POST": (
+        *(f"/v1/admin/{name}" for name in ("revocations", "reinstatements", "rounds/1/abort", "discontinuity")),
+        *(f"/v1/admin/{name}" for name in ("approvals", "rejections", "organizations", "adoptions", "keys/requests")),
+    ),
 }
 
 
@@ -67,16 +72,23 @@ def check_site_replies(site: MemberClient, administrator: MemberClient, first_ro
 
 
 def check_readers(
-    site: MemberClient, administrator: MemberClient, first_round: int = 1, open_rounds: tuple[int, ...] = ()
+    site: MemberClient,
+    administrator: MemberClient,
+    first_round: int = 1,
+    open_rounds: tuple[int, ...] = (),
+    blob_stride: int = 1,
 ) -> Iterator[str]:
-    """On every node, ``site`` reads its own blobs and those of ``open_rounds``, and no others under any reference."""
+    """On every node, ``site`` reads its own blobs and those of ``open_rounds``, and no others under any reference.
+
+    Each node is asked for every ``blob_stride``-th blob.
+    """
     reports, owned_blobs = list_reports(administrator), list_restricted_blobs(administrator, first_round)
     if all(owner in (site.name, "the pool") for owner, _ in owned_blobs):
         yield f"no site other than {site.name} has a submission"
     if reports[-1]["version"] >= 3:
         yield from check_site_replies(site, administrator, first_round)
     for node_index in range(len(site.node_urls)):
-        for owner, blob in owned_blobs:
+        for owner, blob in owned_blobs[node_index % blob_stride :: blob_stride]:
             is_readable = owner == site.name or blob["round_number"] in open_rounds
             # The administrator's read also fills the node's caches.
             for client in (administrator, site) if is_readable else (administrator,):

@@ -12,7 +12,6 @@ from blake3 import blake3
 
 from .formats import (
     Json,
-    apply_chunked_update,
     apply_update,
     derive_challenge_seed,
     derive_digest,
@@ -20,7 +19,8 @@ from .formats import (
     hash_accepted,
     hash_message,
     is_signed_by,
-    list_node_keys,
+    list_key_regions,
+    list_signers,
 )
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
@@ -34,15 +34,37 @@ FIRST_SUSPENSION_ROUND_COUNT = 4
 MAX_OPENING_GAP_INTERVALS = 1.1
 
 
-def check_signatures(record: Record) -> Iterator[str]:
-    """Everything that the pool returned or exported carries its signature, and every commitment its site's."""
+def list_signing_regions(record: Record) -> Iterator[tuple[str, str, set[str]]]:
+    """Yield the type and the JSON of each message that the pool returned or exported, and the regions that signed."""
     messages = {(name, json.dumps(signed)) for _, name, signed in record.iterate_signed_messages()}
     messages |= {("Revision", json.dumps(signed)) for signed in record.revisions}
     messages |= {("RoundResult", json.dumps(signed)) for signed in record.results.values()}
-    node_keys = list_node_keys(record.pool, record.trust_chain)
-    for name, text in messages:
-        signer = (signed := json.loads(text)).get("signer", record.pool)
-        if signer not in node_keys or not is_signed_by(name, signed, signer):
+    key_regions = list_key_regions(record.pool, record.trust_chain)
+    for name, text in sorted(messages):
+        yield name, text, {key_regions[key] for key in list_signers(name, json.loads(text)) & key_regions.keys()}
+
+
+def check_regions(record: Record) -> Iterator[str]:
+    """The certified regions are the nodes' true ones. With several, two sign each revision, record and result."""
+    certified = [node["region"] for node in record.trust_chain["key_set"]["message"]["nodes"]][: len(record.regions)]
+    if certified != record.regions:
+        yield f"the certified regions are {certified}, expected {record.regions}"
+    if len(set(record.regions)) > 1:
+        for name, text, regions in list_signing_regions(record):
+            if name != "Receipt" and len(regions) < 2:
+                yield f"only the regions {sorted(regions)} signed {name} {text}"
+
+
+def check_lost_rounds(record: Record) -> Iterator[str]:
+    """A round reads ``round_lost`` only if a rollback or a restore of a majority has removed its report."""
+    for number in sorted(record.lost_rounds - record.rolled_back_rounds):
+        yield f"round {number} is lost, but a majority of the disks had it"
+
+
+def check_signatures(record: Record) -> Iterator[str]:
+    """Everything that the pool returned or exported carries its signature, and every commitment its site's."""
+    for name, text, regions in list_signing_regions(record):
+        if not regions:
             yield f"the pool did not sign {name} {text}"
     for number, report in record.reports.items():
         public_keys = record.read_json(report["record"]["roster"])["public_keys"]
@@ -64,7 +86,7 @@ def check_receipts(record: Record) -> Iterator[str]:
     for event, number, status in record.iterate_statuses():
         key = number, event["client"]
         if status["receipt"] is None:
-            if event["started_s"] > received_at.get(key, float("inf")):
+            if event["started_s"] > received_at.get(key, float("inf")) and number not in record.rolled_back_rounds:
                 yield f"{key}: node {event['node']} forgot the receipt at {event['time_s']} s"
             continue
         received_at.setdefault(key, event["time_s"])
@@ -84,6 +106,7 @@ def check_receipts(record: Record) -> Iterator[str]:
         ):
             key = int(event["target"].split("/")[3]), event["client"]
             is_after_receipt = event["started_s"] > received_at.get(key, float("inf"))
+            is_after_receipt &= key[0] not in record.rolled_back_rounds
             if is_after_receipt or (key in submissions and event["reply"]["reason"] == "late"):
                 yield f"{key}: is saved, but node {event['node']} replied {event['reply']}"
 
@@ -149,7 +172,10 @@ def check_chain(record: Record) -> Iterator[str]:
         if name != "Receipt":
             key, messages = final_messages[name]
             number = signed["message"][key]
-            if number >= min(messages) and messages.get(number) != signed["message"]:
+            if name != "Revision" and number in record.lost_rounds:  # These have a placeholder, with the same head.
+                if name == "RoundResult" and messages[number]["head_hash"] != signed["message"]["head_hash"]:
+                    yield f"{event['client']} got another head after the lost round {number}"
+            elif messages.get(number) != signed["message"]:
                 yield f"{event['client']} got another {name} {number} from node {event['node']} at {event['time_s']} s"
 
 
@@ -194,10 +220,7 @@ def check_revisions(record: Record) -> Iterator[str]:
             if hash_accepted(list_accepted_hashes(report), revision["version"]) != revision["accepted_hash"]:
                 yield f"round {number}: accepted_hash does not cover exactly the accepted commitments"
             base, update = record.read_blob(report["record"]["base_weights"]), record.read_blob(revision["update"])
-            bit_count = record.read_json(report["record"]["config"])["gates"]["update_bits"]
-            is_chunked = revision["version"] >= 3
-            weights = apply_chunked_update(base, update) if is_chunked else apply_update(base, update, bit_count)
-            if blake3(weights).hexdigest() != revision["weights"]["digest"]:
+            if not (base and update) or blake3(apply_update(base, update)).hexdigest() != revision["weights"]["digest"]:
                 yield f"round {number}: the weights are not the base plus the update"
 
 
@@ -349,6 +372,8 @@ def check_schedule(record: Record) -> Iterator[str]:
 Check = Callable[[Record], Iterator[str]]
 CHECKS: tuple[Check, ...] = (
     check_signatures,
+    check_regions,
+    check_lost_rounds,
     check_receipts,
     check_saved_bytes,
     check_redundancy,

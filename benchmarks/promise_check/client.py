@@ -20,15 +20,20 @@ ATTEMPTS_PER_NODE = 40
 class MemberClient:
     """Keeps the key that ``directory`` held at construction, also after a rotation."""
 
-    def __init__(self, directory: Path, authority_path: Path | None = None) -> None:
+    def __init__(self, directory: Path, authority_path: Path | None = None, node_urls: list[str] | None = None) -> None:
         credentials = json.loads((directory / "credentials.json").read_bytes())
-        self.name: str = credentials["name"]
         self.pool: str = credentials["identity"]["public_key"]
-        self.node_urls: list[str] = credentials["identity"]["node_urls"]
+        self.node_urls: list[str] = node_urls or credentials["identity"]["node_urls"]
         self._tls = ssl.create_default_context(cadata=credentials["identity"]["ca_certificate"])
         if authority_path is not None:
-            self._tls.load_verify_locations(authority_path)
-        self.key_seed: str = credentials["private_key"]
+            self.trust_authority(authority_path)
+        self.set_member(credentials["name"], credentials["private_key"])
+
+    def trust_authority(self, path: Path) -> None:
+        self._tls.load_verify_locations(path)
+
+    def set_member(self, name: str, key_seed: str) -> None:
+        self.name, self.key_seed = name, key_seed
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self.key_seed))
         self.public_key = key.public_key().public_bytes_raw().hex()
 

@@ -1,21 +1,35 @@
-"""A mock node that serves a changed last report, signed with the pool's key. A site's replay must refuse it."""
+"""A mock node that signs with the nodes' keys. A site must refuse a changed report, and one region's signatures."""
 
 import json
-import re
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 from blake3 import blake3
 
 from .access import list_reports
 from .client import MemberClient
-from .formats import Json, encode_message, hash_accepted, hash_message, prove_inclusion, read_node_signer, sign_message
-from .processes import LocalPool, print_step
-from .record import build_entry, build_leaf, list_accepted_hashes, list_leaf_hashes, summarize_report
+from .formats import Json, encode_message, hash_accepted, hash_message, prove_inclusion, sign_as_nodes
+from .processes import LocalPool, print_step, wait_until
+from .record import (
+    SIGNED_TYPES,
+    build_entry,
+    build_leaf,
+    find_objects,
+    list_accepted_hashes,
+    list_leaf_hashes,
+    summarize_report,
+)
 
+MIN_OBSERVATION_S = 10
+
+ReplyFunction = Callable[[str, str, bytes], tuple[int, bytes]]
+"""Returns the status and the body, given a request's method, target and body."""
 Forgery = Callable[[Json, Json], object]
 """Changes a report, given it and the site's submission in it."""
 
@@ -32,7 +46,7 @@ FORGERIES: dict[str, Forgery] = {
 
 
 def build_site_replies(report: Json, site_name: str) -> dict[str, bytes]:
-    """Return the site's extract and proof of a version 3 report, by target."""
+    """Return the site's extract and proof of ``report``, by target."""
     accepted_hashes, entry, leaves, acceptance = list_accepted_hashes(report), None, [], None
     for submission in report["submissions"]:
         if submission["commitment"]["message"]["participant"] == site_name:
@@ -51,9 +65,9 @@ def build_site_replies(report: Json, site_name: str) -> dict[str, bytes]:
 
 
 def build_forged_replies(
-    client: MemberClient, administrator: MemberClient, forgery: Forgery, node_signer: tuple[str, Json]
-) -> Callable[[str], tuple[int, bytes]]:
-    """Return a function from a request's target to the reply. The forged records are consistent with each other."""
+    client: MemberClient, administrator: MemberClient, forgery: Forgery, node_directories: list[Path]
+) -> ReplyFunction:
+    """The forged records are consistent with each other."""
     report, result = list_reports(administrator)[-1], client.get_json("/v1/results?start=1&limit=1000")[-1]
     original_revision = dict(report["revision"])
     submissions = {item["commitment"]["message"]["participant"]: item for item in report["submissions"]}
@@ -69,62 +83,107 @@ def build_forged_replies(
         "summary": summarize_report(report),
         "head_hash": hash_message("Revision", report["revision"]),
     }
-    seed, signer_fields = node_signer
-    replacements = (
-        (result["message"], sign_message("RoundResult", result["message"] | changes, seed) | signer_fields),
-        (original_revision, sign_message("Revision", report["revision"], seed) | signer_fields),
+    replacements = [(result["message"], result["message"] | changes), (original_revision, report["revision"])]
+    replies = build_site_replies(report, client.name) | {"/v1/cosignatures": b"[]"}
+    forward_request = build_signing_proxy(client, node_directories, replacements)
+    return lambda method, target, body: (
+        (200, replies[target]) if target in replies else forward_request(method, target, body)
     )
 
-    replies = build_site_replies(report, client.name) | {"/v1/cosignatures": b"[]"}
 
-    def get_reply(target: str) -> tuple[int, bytes]:
-        if target in replies:
-            return 200, replies[target]
-        status, body = client.send_request(target)
-        for original, forged in replacements:
-            pattern = re.escape(b'{"message":' + encode_message(original)) + rb',"signature":[^}]*}'
-            body = re.sub(pattern, encode_message(forged).replace(b"\\", b"\\\\"), body)
-        return status, body
+def build_signing_proxy(
+    client: MemberClient, node_directories: list[Path], replacements: list[tuple[Json, Json]]
+) -> ReplyFunction:
+    """Forward reads and the log's requests. Only the given nodes sign the replies' revisions, records and results."""
 
-    return get_reply
+    def forward_request(method: str, target: str, body: bytes) -> tuple[int, bytes]:
+        if target.startswith("/v1/node-urls") or (method != "GET" and not target.startswith("/v1/log/")):
+            time.sleep(1)
+            return 503, encode_message({"reason": "unavailable", "message": "the mock node refuses this request"})
+        status, reply = client.send_request(target, 0, method, body)
+        if status != 200 or not target.startswith("/v1/") or target.startswith("/v1/blobs/"):
+            return status or 503, reply
+        value = json.loads(reply)
+        for signed in find_objects(value, "signature"):
+            for key in SIGNED_TYPES.keys() & signed["message"].keys():
+                message = next((new for old, new in replacements if old == signed["message"]), signed["message"])
+                signed.clear()
+                signed |= sign_as_nodes(SIGNED_TYPES[key], message, node_directories)
+        return status, encode_message(value)
+
+    return forward_request
 
 
-def replay_against_mock(
-    pool: LocalPool, site_name: str, get_reply: Callable[[str], tuple[int, bytes]]
-) -> tuple[int, str]:
+@contextmanager
+def serve_mock_node(pool: LocalPool, site_directory: Path, get_reply: ReplyFunction) -> Iterator[Path]:
+    """Yield a copy of the site that knows only the mock node."""
+
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            status, body = get_reply(self.path)
-            self.send_response(status)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
+            request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, body = get_reply(self.command, self.path, request_body)
+            with suppress(ConnectionError):
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+        def do_POST(self) -> None:
+            self.do_GET()
 
         def log_message(self, *_: Any) -> None:
             pass
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        directory = shutil.copytree(pool.directory / site_name, pool.directory / "mock-site", dirs_exist_ok=True)
+        directory = shutil.copytree(site_directory, pool.directory / "mock-site")
         credentials = json.loads((directory / "credentials.json").read_bytes())
         credentials["identity"].update(node_urls=[f"http://127.0.0.1:{server.server_port}"], ca_certificate=None)
         (directory / "credentials.json").write_bytes(encode_message(credentials))
-        # Without its head, the site cannot refuse the forgery merely as a fork.
-        state = json.loads((directory / "state.json").read_bytes())
-        del state["record_checksum"], state["record_version"]
-        (directory / "state.json").write_bytes(encode_message(state | {"head": None}))
-        outcome = pool.run_command("replay", "-c", directory, check=False)
+        yield directory
         server.shutdown()
-    return outcome
+        shutil.rmtree(directory)
 
 
 def check_site_replay(pool: LocalPool, site_name: str) -> Iterator[str]:
-    node_signer = read_node_signer(pool.pool_directory / "node-0")
+    """Even with the signatures of two regions, a site's replay refuses a report that misstates its delta."""
+    site_directory, node_directories = pool.directory / site_name, sorted(pool.pool_directory.glob("node-[01]"))
     for name, forgery in FORGERIES.items():
-        get_reply = build_forged_replies(
-            MemberClient(pool.directory / site_name), pool.create_administrator(), forgery, node_signer
-        )
-        exit_code, output = replay_against_mock(pool, site_name, get_reply)
+        client = MemberClient(site_directory)
+        get_reply = build_forged_replies(client, pool.create_administrator(), forgery, node_directories)
+        with serve_mock_node(pool, site_directory, get_reply) as directory:
+            # Without its head, the site cannot refuse the forgery merely as a fork.
+            state = json.loads((directory / "state.json").read_bytes())
+            del state["record_checksum"], state["record_version"]
+            (directory / "state.json").write_bytes(encode_message(state | {"head": None}))
+            exit_code, output = pool.run_command("replay", "-c", directory, check=False)
         print_step(f"replay of the {name} delta: {output.splitlines()[-1]}")
         if (exit_code == 0) != (name == "unchanged"):
             yield f"the replay of the {name} delta exited with {exit_code}"
+
+
+def check_stolen_region(pool: LocalPool, site_directory: Path, stolen_nodes: list[int]) -> Iterator[str]:
+    """A site that is behind adopts no revision that only ``stolen_nodes`` have signed.
+
+    The control comes first: with a second region's signature, the same mock node makes the site advance.
+    """
+
+    def read_head_number(directory: Path) -> int:
+        return int(json.loads((directory / "state.json").read_bytes())["head"]["message"]["number"])
+
+    initial_number, control_time_s = read_head_number(site_directory), 0.0
+    other_node = min(set(range(pool.node_count)) - set(stolen_nodes))
+    for indexes in ([*stolen_nodes, other_node], stolen_nodes):
+        node_directories = [pool.pool_directory / f"node-{index}" for index in indexes]
+        get_reply = build_signing_proxy(pool.create_client(site_directory), node_directories, [])
+        with serve_mock_node(pool, site_directory, get_reply) as directory:
+            started_s = time.monotonic()
+            pool.start_process("mock-site", "site", "run", "-d", directory)
+            if other_node in indexes:
+                wait_until(lambda: read_head_number(pool.directory / "mock-site") > initial_number, "the control")
+                control_time_s = time.monotonic() - started_s
+            else:
+                time.sleep(max(MIN_OBSERVATION_S, 3 * control_time_s))
+                if (number := read_head_number(directory)) != initial_number:
+                    yield f"the keys of nodes {indexes} moved a site from revision {initial_number} to {number}"
+            pool.kill_processes("mock-site")

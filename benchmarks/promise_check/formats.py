@@ -19,7 +19,6 @@ from coframe.protocol import vrf
 
 Json = dict[str, Any]
 
-BLOCK_WEIGHT_COUNT = 256
 MAX_WEIGHT = 32767 << 12
 
 
@@ -92,29 +91,29 @@ def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:
     return True
 
 
-def list_node_keys(pool: str, chain: Json | None) -> set[str]:
-    """Return each key that has been valid for ``pool``, or none if ``chain`` does not follow from the pool's ID."""
-    if chain is None:
-        return {pool}
+def list_signers(type_name: str, signed: Json) -> set[str]:
+    """Return the keys whose signatures of the message are valid."""
+    signatures = signed.get("other_signatures", {}) | {signed["signer"]: signed["signature"]}
+    return {key for key, value in signatures.items() if is_signed_by(type_name, signed | {"signature": value}, key)}
+
+
+def list_key_regions(pool: str, chain: Json) -> dict[str, str]:
+    """Return the region of each key that has been valid, or no key if ``chain`` does not follow from the pool's ID."""
 
     def is_signed_by_any(type_name: str, signed: Json, public_keys: list[str]) -> bool:
-        signatures = signed.get("other_signatures", {}) | {signed["signer"]: signed["signature"]}
-        return any(
-            is_signed_by(type_name, signed | {"signature": signatures[key]}, key)
-            for key in public_keys
-            if key in signatures
-        )
+        return not list_signers(type_name, signed).isdisjoint(public_keys)
 
     origin, roots, key_set = chain["origin"], chain["roots"], chain["key_set"]["message"]
     root_keys = [[keys["signing_key"] for keys in root["message"]["keys"]] for root in roots]
     first_hash = hash_message("RootStatement", roots[0]["message"])
     is_valid = (
-        (origin is None or (hash_message("PoolOrigin", origin), origin["root_hash"]) == (pool, first_hash))
-        and all(map(is_signed_by_any, repeat("RootStatement"), roots, [root_keys[0] if origin else [pool], *root_keys]))
+        (hash_message("PoolOrigin", origin), origin["root_hash"]) == (pool, first_hash)
+        and all(map(is_signed_by_any, repeat("RootStatement"), roots, [root_keys[0], *root_keys]))
         and is_signed_by_any("KeySet", chain["key_set"], root_keys[-1])
     )
-    keys = {node["keys"]["signing_key"] for node in key_set["nodes"] if node["keys"]} | key_set["revoked_keys"].keys()
-    return {pool, *keys} if is_valid else set()
+    regions = {node["keys"]["signing_key"]: node["region"] for node in key_set["nodes"] if node["keys"]}
+    regions |= {key: revoked["region"] for key, revoked in key_set["revoked_keys"].items() if revoked["region"]}
+    return regions if is_valid else {}
 
 
 def read_node_signer(node_directory: Path) -> tuple[str, Json]:
@@ -123,6 +122,12 @@ def read_node_signer(node_directory: Path) -> tuple[str, Json]:
     chain = json.loads((node_directory / "signing/trust.json").read_bytes())["content"]
     public_key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(seed)).public_key().public_bytes_raw().hex()
     return seed, {"signer": public_key, "trust_version": [len(chain["roots"]), chain["key_set"]["message"]["number"]]}
+
+
+def sign_as_nodes(type_name: str, message: Json, node_directories: list[Path]) -> Json:
+    (seed, fields), *others = map(read_node_signer, node_directories)
+    signatures = {item["signer"]: sign_message(type_name, message, key)["signature"] for key, item in others}
+    return sign_message(type_name, message, seed) | fields | ({"other_signatures": signatures} if others else {})
 
 
 def read_data_keys(node_directory: Path) -> list[str]:
@@ -144,17 +149,6 @@ def decrypt_log_entry(entry: Json, data_key: str) -> bytes | None:
         return None
 
 
-def apply_update(base_weights: bytes, update: bytes, bit_count: int) -> bytes:
-    base = np.frombuffer(base_weights, "<i4").astype(np.int64)
-    blocks = np.frombuffer(update, "<u4").reshape(-1, 1 + 8 * bit_count).astype(np.int64)
-    words = blocks[:, 1:].reshape(-1, bit_count, 8)
-    codes = np.zeros((len(blocks), BLOCK_WEIGHT_COUNT // 8, 8), np.int64)
-    for position in range(32 * bit_count):
-        codes[:, position // bit_count] |= (words[:, position // 32] >> position % 32 & 1) << position % bit_count
-    steps = (codes.reshape(len(blocks), -1) - (2 ** (bit_count - 1) - 1)) * blocks[:, :1]
-    return bytes(np.clip(base + steps.ravel()[: len(base)], -MAX_WEIGHT, MAX_WEIGHT).astype("<i4"))
-
-
 def _decode_section(section: bytes, count: int) -> list[int]:
     codewords: dict[str, int] = {}
     value, previous_length = -1, 0
@@ -169,8 +163,7 @@ def _decode_section(section: bytes, count: int) -> list[int]:
     return codes[:count]
 
 
-def apply_chunked_update(base_weights: bytes, update: bytes) -> bytes:
-    """The update of format version 3."""
+def apply_update(base_weights: bytes, update: bytes) -> bytes:
     weights, offset = np.frombuffer(base_weights, "<i4").astype(np.int64), 0
     for part in np.split(weights, range(1 << 17, len(weights), 1 << 17)):
         size, *steps = np.frombuffer(update, "<u4", 1 - (-len(part) >> 14), offset).tolist()

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from contextlib import nullcontext
 
 from .processes import LocalPool, print_step
-from .scenarios import check_command
-from .stepped_pool import SITE_NAMES, SteppedPool, write_logs
+from .scenarios import check_command, write_logs
+from .stepped_pool import SITE_NAMES, SteppedPool
 
 MAX_REVERT_COUNT = 8
 MAX_REGRESSING_ROUND_COUNT = 40  # A revert takes up to four rounds.

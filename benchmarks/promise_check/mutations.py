@@ -182,3 +182,31 @@ def forget_best_revision(record: Record) -> None:
 def name_competitor(record: Record) -> None:
     event = next(event for event in record.list_replies() if event["client"] in record.behaviors)
     event["reply"] = {"penalties": dict.fromkeys(record.behaviors, 1)}
+
+
+@register_mutation(checks.check_regions)
+def drop_second_signature(record: Record) -> None:
+    del [signed for _, name, signed in record.iterate_signed_messages() if name == "RoundResult"][-1][
+        "other_signatures"
+    ]
+
+
+@register_mutation(checks.check_regions)
+def forge_second_signature(record: Record) -> None:
+    signed = record.revisions[-1]
+    signed["other_signatures"] = dict.fromkeys(signed["other_signatures"], signed["signature"])
+
+
+@register_mutation(checks.check_regions)
+def certify_wrong_region(record: Record) -> None:
+    record.regions[1] = record.regions[0]
+
+
+@register_mutation(checks.check_signatures)
+def change_key_set(record: Record) -> None:
+    record.trust_chain["key_set"]["message"]["region_threshold"] = 1
+
+
+@register_mutation(checks.check_lost_rounds)
+def lose_round(record: Record) -> None:
+    record.lost_rounds.add(min(record.reports.keys() - record.rolled_back_rounds))

@@ -14,15 +14,19 @@ STRIPE_SIZE = 6 << 20
 MAX_DATA_SHARD_COUNT = 4
 
 
-def list_intact_pieces(node_directory: Path, node_index: int) -> Iterator[str]:
-    """Yield ``KIND/ROUND/DIGEST-SIZE.kK`` for each piece that matches its hash or its checksums."""
+def list_intact_pieces(node_directory: Path, node_index: int) -> list[str]:
+    return [name for name, is_intact in verify_pieces(node_directory, node_index) if is_intact]
+
+
+def verify_pieces(node_directory: Path, node_index: int) -> Iterator[tuple[str, bool]]:
+    """Yield ``KIND/ROUND/DIGEST-SIZE.kK`` for each piece, and whether it matches its hash or its checksums."""
     root = node_directory / "data/blobs/pieces-v1"
     for path in root.glob("*/*/*"):
         stem, shard_count = path.name.split(".k")
         digest, size = stem.split("-")
         with suppress(FileNotFoundError):  # A running node deletes the pieces that it has recoded.
-            if is_piece_intact(path.read_bytes(), digest, int(size), int(shard_count), node_index):
-                yield str(path.relative_to(root))
+            is_intact = is_piece_intact(path.read_bytes(), digest, int(size), int(shard_count), node_index)
+            yield str(path.relative_to(root)), is_intact
 
 
 def is_piece_intact(data: bytes, digest: str, size: int, shard_count: int, node_index: int) -> bool:

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -14,7 +15,8 @@ from typing import Self
 from .client import MemberClient
 
 TIMEOUT_S = 180
-NEW_PROGRAM = ("coframe",)
+MAX_NODE_COUNT = 7
+PROGRAM = (sys.executable, "-m", "coframe")
 
 Program = tuple[str, ...]
 
@@ -23,25 +25,25 @@ def print_step(message: str) -> None:
     print(time.strftime("%H:%M:%S"), message, flush=True)
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout_s: float = TIMEOUT_S) -> None:
-    deadline = time.monotonic() + timeout_s
+def wait_until(condition: Callable[[], object], description: str, poll_interval_s: float = 0.2) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
     while time.monotonic() < deadline:
         with suppress(ConnectionError, FileNotFoundError, json.JSONDecodeError):
             if condition():
                 return
-        time.sleep(0.2)
-    raise TimeoutError(f"waited {timeout_s} s for {description}")
+        time.sleep(poll_interval_s)
+    raise TimeoutError(f"waited {TIMEOUT_S} s for {description}")
 
 
 class LocalPool:
     """Commands run in ``directory``. Leaving the context kills every process that the instance started."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, node_count: int = 3) -> None:
         directory.mkdir(parents=True)
         self.directory = directory.absolute()
         self.pool_directory = self.directory / "pool"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.node_programs: dict[int, Program] = {}  # By index; the default is the new release.
+        self.node_count = node_count
 
     def __enter__(self) -> Self:
         return self
@@ -49,13 +51,20 @@ class LocalPool:
     def __exit__(self, *_: object) -> None:
         self.kill_processes(*self.processes)
 
-    def get_host(self, index: int) -> str:
-        return "127.0.0.1"
+    def list_node_urls(self) -> list[str] | None:
+        """None selects the addresses in a member's credentials."""
+        return None
+
+    def create_client(self, directory: Path) -> MemberClient:
+        return MemberClient(self.directory / directory, self.pool_directory / "api-ca.pem", self.list_node_urls())
 
     def create_administrator(self) -> MemberClient:
-        return MemberClient(self.pool_directory / "admin")
+        return self.create_client(self.pool_directory / "admin")
 
-    def start_process(self, name: str, *arguments: object, program: Program = NEW_PROGRAM) -> None:
+    def get_fault_directory(self, index: int) -> Path:
+        return self.directory / f"node-{index}.crash-points"
+
+    def start_process(self, name: str, *arguments: object, program: Program = PROGRAM) -> None:
         environment = os.environ | {
             "COFRAME_CREDENTIALS": str(self.pool_directory / "admin"),
             "COFRAME_CRASH_POINT_DIRECTORY": str(self.directory / f"{name}.crash-points"),
@@ -71,12 +80,12 @@ class LocalPool:
                 start_new_session=True,
             )
 
-    def run_command(self, *arguments: object, program: Program = NEW_PROGRAM, check: bool = True) -> tuple[int, str]:
+    def run_command(self, *arguments: object, check: bool = True) -> tuple[int, str]:
         """Return the exit code and the output, which ``commands.log`` also receives."""
         log_path = self.directory / "command.log"
         log_path.unlink(missing_ok=True)
-        self.start_process("command", *arguments, program=program)
-        exit_code, output = self.processes["command"].wait(5 * TIMEOUT_S), log_path.read_text()
+        self.start_process("command", *arguments)
+        exit_code, output = self.processes["command"].wait(2 * TIMEOUT_S), log_path.read_text()
         del self.processes["command"]
         with (self.directory / "commands.log").open("a") as log:
             print("$", *arguments, f"\n{output}exit code {exit_code}", file=log)
@@ -94,26 +103,26 @@ class LocalPool:
             self.send_signal(name, signal.SIGKILL)
         for name in running_names:
             self.processes.pop(name).wait()
-        time.sleep(1)  # The other processes of each group release their ports and locks.
+        time.sleep(bool(running_names))  # The other processes of each group release their ports and locks.
 
     def get_node_program(self, index: int) -> Program:
-        return self.node_programs.get(index, NEW_PROGRAM)
+        return PROGRAM
 
-    def start_nodes(self, indexes: Iterable[int], step: str | None = None) -> None:
-        """Start those that do not run. With ``step``, each stops at that crash point."""
+    def start_nodes(self, indexes: Iterable[int], crash_point: str | None = None) -> None:
+        """Start those that do not run. With ``crash_point``, each stops there."""
         for index in indexes:
             if (name := f"node-{index}") not in self.processes:
-                self.arm_crash_point(index, step)
+                self.arm_crash_point(index, crash_point)
                 self.start_process(
                     name, "node", "run", self.pool_directory / name, program=self.get_node_program(index)
                 )
 
-    def arm_crash_point(self, index: int, step: str | None) -> None:
-        directory = self.directory / f"node-{index}.crash-points"
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir()
-        if step is not None:
-            (directory / step).touch()
+    def arm_crash_point(self, index: int, crash_point: str | None) -> None:
+        (directory := self.get_fault_directory(index)).mkdir(exist_ok=True)
+        for marker in directory.glob("*.reached.*"):
+            marker.unlink()
+        if crash_point is not None:
+            (directory / crash_point).touch()
 
     def list_stopped_nodes(self) -> list[int]:
         paths = self.directory.glob("node-*.crash-points/*.reached.*")
@@ -122,22 +131,10 @@ class LocalPool:
     def kill_nodes(self, indexes: Iterable[int]) -> None:
         self.kill_processes(*(f"node-{index}" for index in indexes))
 
-    def save_disk(self, index: int) -> None:
-        snapshot = self.directory / f"node-{index}.snapshot"
-        shutil.rmtree(snapshot, ignore_errors=True)
-        self.send_signal(f"node-{index}", signal.SIGSTOP)
-        time.sleep(0.2)
-        subprocess.run(["cp", "-a", self.pool_directory / f"node-{index}/data", snapshot], check=True)
-        self.send_signal(f"node-{index}", signal.SIGCONT)
-
     def lose_disks(self, indexes: list[int]) -> None:
-        """Kill the nodes. Each gets its snapshot from ``save_disk``, or else an empty disk."""
         self.kill_nodes(indexes)
         for index in indexes:
-            data_directory = self.pool_directory / f"node-{index}/data"
-            shutil.rmtree(data_directory)
-            with suppress(FileNotFoundError):
-                (self.directory / f"node-{index}.snapshot").rename(data_directory)
+            shutil.rmtree(self.pool_directory / f"node-{index}/data")
 
     def wait_until_ready(self, indexes: Iterable[int]) -> None:
         client, expected = self.create_administrator(), list(indexes)

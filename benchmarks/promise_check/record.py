@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from .formats import Json, compute_tree_root, hash_message
+from .succession import is_lost
 
 SIGNED_TYPES = {
     "commitment_hash": "Receipt",
@@ -30,19 +31,35 @@ class Record:
     blob_directory: Path
     piece_inventories: list[set[str]] = field(default_factory=list)  # The intact pieces of each node.
     replaced_blobs: dict[str, bytes] = field(default_factory=dict)  # By digest; only mutations set it.
-    trust_chain: Json | None = None
+    trust_chain: Json = field(default_factory=dict)
+    regions: list[str] = field(default_factory=list)  # Of the nodes that the pool had throughout, by index.
+    rolled_back_rounds: set[int] = field(default_factory=set)  # A majority's disks lost what these rounds wrote.
+    lost_rounds: set[int] = field(default_factory=set)  # They read ``round_lost``, and are not in ``reports``.
 
     @classmethod
     def load(cls, directory: Path, behaviors: dict[str, str]) -> Self:
         with (directory / "history.jsonl").open() as file:
             events = [json.loads(line) for line in file]
-        pool = events[0]["pool"]
+        pool, start = events[0]["pool"], events[0]
+        campaign = json.loads(path.read_bytes()) if (path := directory / "campaign.json").exists() else {}
+        for index, started_s, ended_s in campaign.get("wrong_reply_periods", []):
+            started_s, ended_s = started_s - start["unix_time_s"], ended_s - start["unix_time_s"]
+            for event in events:  # What the sites do with these replies is still checked.
+                if event.get("node") == index and event["time_s"] > started_s and event["started_s"] < ended_s:
+                    event["reply"] = None
         events.sort(key=lambda event: event["time_s"])
         history = json.loads((directory / "bundle/manifest.json").read_bytes())["message"]["history"]
         results = {signed["message"]["round_number"]: signed for signed in history["results"]}
         record = cls(pool, events, history["revisions"], results, {}, behaviors, directory / "bundle/blobs")
-        record.trust_chain = history.get("trust")
+        record.trust_chain = history["trust"]
         record.reports = {number: record.read_json(signed["message"]["report"]) for number, signed in results.items()}
+        record.lost_rounds = {number for number, report in record.reports.items() if is_lost(report)}
+        record.reports = {number: report for number, report in record.reports.items() if not is_lost(report)}
+        settings = start["workload"]["pool"]
+        default_regions = [f"node-{index}" for index in range(settings["node_count"])]
+        record.regions = list(campaign.get("regions") or settings.get("regions") or default_regions)
+        record.rolled_back_rounds = set(campaign.get("rolled_back_rounds", []))
+        record.piece_inventories = list(map(set, campaign.get("pieces", [])))
         return record
 
     def read_blob(self, blob: Json) -> bytes:
@@ -72,7 +89,7 @@ class Record:
     def iterate_statuses(self) -> Iterator[tuple[Json, int, Json]]:
         """Yield the request, its round and the ``SubmissionStatus`` in its reply."""
         for event in self.list_replies():
-            if match := re.match(r"/v1/rounds/(\d+)/", event["target"]):
+            if (match := re.match(r"/v1/rounds/(\d+)/", event["target"])) and int(match[1]) not in self.lost_rounds:
                 for status in find_objects(event["reply"], "upload_offset"):
                     yield event, int(match[1]), status
 

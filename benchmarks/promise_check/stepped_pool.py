@@ -6,23 +6,16 @@ Momentum is 0 for fewer than six sites, so eight real site programs train on syn
 import itertools
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
-
-import h5py
-import numpy as np
-
-from coframe.simulation.warehouse import generate_raw_episodes
 
 from .access import check_readers, list_reports
 from .client import MemberClient
 from .formats import Json, encode_message
 from .processes import LocalPool, print_step, wait_until
 from .record import list_accepted
-from .scenarios import ALL_NODES, check_command, check_recovery
+from .scenarios import ALL_NODES, check_command, check_recovery, join_member
 from .succession import check_starts
 
 SITE_NAMES = [f"site-{index}" for index in range(8)]
-EPISODE_COUNT = 200
 POOL_FILE = """
 node_count = 3
 [rounds]
@@ -40,14 +33,6 @@ retention_round_count = 3
 """
 
 
-def write_logs(path: Path, seed: int) -> None:
-    raw = generate_raw_episodes(seed, EPISODE_COUNT, 0)
-    with h5py.File(path, "w") as file:
-        for index, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
-            file[f"data/demo_{index}/obs/front_image"] = frames
-            file[f"data/demo_{index}/actions"] = np.concatenate([actions, actions[-1:]], dtype=np.float32)
-
-
 class SteppedPool:
     """Opens one round at a time, and has an auditor replay it. The sites keep running."""
 
@@ -61,13 +46,8 @@ class SteppedPool:
         pool.start_nodes(ALL_NODES)
         pool.wait_until_ready(ALL_NODES)
         self.set_last_round(0)
-        for seed, name in enumerate(["auditor", *SITE_NAMES], 100):
-            options: tuple[object, ...] = ()
-            if name != "auditor":
-                write_logs(pool.directory / f"{name}.hdf5", seed)
-                options = "--data", f"{name}.hdf5", "--min-transition-count", 0
-            pool.run_command("pool", "enroll", name, "--role", "site" if options else "auditor")
-            pool.run_command("site", "join", *pool.directory.glob(f"invitations/{name}-*.json"), "-d", name, *options)
+        for name in ("auditor", *SITE_NAMES):
+            join_member(pool, name, "auditor" if name == "auditor" else "site")
         self.start_sites()
 
     def start_sites(self) -> None:
