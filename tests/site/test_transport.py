@@ -347,6 +347,34 @@ async def test_list_of_nodes_can_shrink_and_grow(nodes, client, exchanges):
     assert [len(node.targets) for node in nodes] == [0, 1, 1]
 
 
+def refuse_at(node, point, reason):
+    async def refuse_request(name, _):
+        if name == point:
+            raise RefusalError(reason, "the received bytes have another hash")
+
+    node.on_point = refuse_request
+
+
+async def test_payload_that_one_node_damages_goes_to_another_node(nodes, client, commitment, exchanges):
+    refuse_at(nodes[0], "upload", Reason.PAYLOAD_HASH_MISMATCH)
+    assert (await client.submit_payload(commitment, DATA)).receipt is not None
+    assert list_upload_nodes(exchanges)[0] == 0 and len(set(list_upload_nodes(exchanges))) == 2
+
+
+async def test_answer_that_one_node_damages_goes_to_another_node(nodes, client, commitment):
+    await client.submit_payload(commitment, DATA)
+    refuse_at(nodes[0], "answer_0", Reason.UNAUTHENTICATED)
+    assert (await client.send_answer(1, 0, DATA)).challenge.exchange_index == 1
+
+
+async def test_signature_that_two_nodes_refuse_is_a_permanent_error(nodes, client, commitment, exchanges):
+    for node in nodes:
+        refuse_at(node, "commitment", Reason.UNAUTHENTICATED)
+    with pytest.raises(RefusalError) as caught:
+        await client.send_commitment(commitment)
+    assert (caught.value.reason, len(exchanges)) == (Reason.UNAUTHENTICATED, 2)
+
+
 async def test_answer_that_every_proxy_refuses_as_too_large_is_a_permanent_error(nodes, client, commitment):
     await client.submit_payload(commitment, DATA)
     for node in nodes:

@@ -1,6 +1,7 @@
 """Chooses the node for each operation, and retries the operation on that node or another."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -124,6 +125,7 @@ class Connection(ClientState):
             return reply
 
         errors: dict[str, RefusalError] = {}
+        refused_at: dict[str, float] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
         self._follow_distances()
@@ -139,7 +141,7 @@ class Connection(ClientState):
             except NearerNodeError:
                 continue
             except RefusalError as error:
-                if not error.reason.is_retryable:
+                if not error.reason.is_retryable and not self._is_doubtful(error, attempt.node_url, refused_at):
                     raise
                 errors[attempt.node_url] = failure = error
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
@@ -166,6 +168,19 @@ class Connection(ClientState):
             if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
                 await asyncio.sleep(RETRY_POLICY.compute_delay(failure_count))
 
+    def _is_doubtful(self, error: RefusalError, node_url: str, refused_at: dict[str, float]) -> bool:
+        """A node that damages what it receives finds the signature wrong, so that refusal needs a second node.
+
+        ``refused_at`` keeps each node's first such refusal. If no other node answers, the first one's stands.
+        """
+        if error.reason is not Reason.UNAUTHENTICATED or len(self.node_urls) == 1:
+            return False
+        duration_s = time.monotonic() - refused_at.setdefault(node_url, time.monotonic())
+        timeout_s = self.options.retry_timeout_s
+        return len(refused_at) == 1 and duration_s < min(
+            LASTING_FAILURE_S, math.inf if timeout_s is None else timeout_s / 2
+        )
+
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
         timeout_s = self.options.retry_timeout_s
@@ -188,7 +203,7 @@ class Connection(ClientState):
         if isinstance(failure.__cause__, aiohttp.ClientConnectorError):
             self.monitor.suspect_node(node_index)
             return True
-        is_refused_by_node = failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL)
+        is_refused_by_node = failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL, Reason.UNAUTHENTICATED)
         if isinstance(failure, StallError | ProxyLimitError) or is_refused_by_node or node_failure_count >= 2:
             return True
         return failure.__cause__ is None and await self.monitor.detect_failure(node_index)

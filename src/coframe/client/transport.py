@@ -136,9 +136,13 @@ class PoolClient:
                 try:
                     status = await upload.send_remainder(attempt, status.upload_offset, is_pipelined)
                 except RefusalError as error:
-                    if not is_pipelined or error.reason is not Reason.PAYLOAD_HASH_MISMATCH:
+                    if error.reason is not Reason.PAYLOAD_HASH_MISMATCH:
                         raise
-                    return await upload_remainder(attempt)
+                    if is_pipelined:
+                        return await upload_remainder(attempt)
+                    if await asyncio.to_thread(hash_bytes, payload) != commitment.message.payload_hash:
+                        raise
+                    raise RefusalError(Reason.NODE_BUSY, f"the node damaged the payload: {error.message}") from error
                 if is_pipelined and status.commitment_hash != hash_message(commitment.message):
                     return await upload_remainder(attempt)
             if status.receipt is None:
