@@ -1,5 +1,6 @@
 import asyncio
 import random
+from types import SimpleNamespace
 
 import pytest
 
@@ -55,6 +56,14 @@ async def test_other_errors_are_raised(delays):
     with pytest.raises(ValueError):
         await retry_operation(create_operation(OSError(), ValueError(), "result"), RetryPolicy(1), OSError)
     assert delays == [1]
+
+
+async def test_first_error_after_the_timeout_is_raised(delays, monkeypatch):
+    monkeypatch.setattr(retries, "time", SimpleNamespace(monotonic=lambda: sum(delays)))
+    operation = create_operation(*(OSError(name) for name in "abcd"), "result")
+    with pytest.raises(OSError, match="c"):
+        await retry_operation(operation, RetryPolicy(1), OSError, timeout_s=1.5)
+    assert delays == [1, 1]
 
 
 async def test_periodic_task_waits_first_and_ends_with_its_error(delays):

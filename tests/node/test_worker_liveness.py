@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from coframe.concurrency.processes import stop_process
+from coframe.concurrency.retries import RetryPolicy
 from coframe.node.workers import liveness, supervisor
 from coframe.node.workers.liveness import HEARTBEAT_DESCRIPTOR_VARIABLE, HeartbeatPipe
 from tests.support.submissions import start_api_pool
@@ -61,7 +62,7 @@ async def test_timeout_doubles_while_each_run_of_a_worker_ends_in_silence(monkey
         return None, durations_s.pop(0)
 
     monkeypatch.setattr(supervisor, "_run_worker", run_worker)
-    monkeypatch.setattr(supervisor, "MIN_RESTART_DELAY_S", 0)
+    monkeypatch.setattr(supervisor, "RESTART_POLICY", RetryPolicy(0))
     with pytest.raises(IndexError):
         await supervisor.supervise_worker([supervisor.API_WORKER_MODULE], {}, asyncio.Event())
     assert timeouts_s == [3, 6, 12, 24, 3, 6]

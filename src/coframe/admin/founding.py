@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -17,6 +16,7 @@ from coframe.client.credentials import Credentials, load_credentials, lock_crede
 from coframe.client.http_session import NETWORK_ERRORS, create_session
 from coframe.client.log_file import LOG_FILE_NAMES
 from coframe.client.requests import ClientOptions
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.founding import FOUNDING_PATH, Founding, FoundingOffer
@@ -30,7 +30,7 @@ ADMINISTRATOR_NAME = "admin"
 # In the credentials of an earlier release, either file shows that the pool has run.
 POOL_EVIDENCE_FILE_NAMES = (LOG_FILE_NAMES[Role.ADMINISTRATOR], ".coframe-checkpoint.json")
 REQUEST_TIMEOUT_S = 5.0
-RETRY_DELAY_S = 0.1
+RETRY_POLICY = RetryPolicy(0.1)
 
 
 def may_found_pool(credentials: Credentials) -> bool:
@@ -129,20 +129,18 @@ async def _attempt_founding(session: aiohttp.ClientSession, directory: Path) -> 
 
 async def ensure_pool_founded(directory: Path, options: ClientOptions) -> Credentials:
     """Return the credentials in ``directory``. If they name no pool yet, found it or learn its ID from the nodes."""
-    credentials, started_at = load_credentials(directory), time.monotonic()
+    credentials = load_credentials(directory)
     if not may_found_pool(credentials):
         return credentials
-    async with create_session(credentials.identity, options.proxy, options.no_proxy) as session:
-        while True:
+
+    async def found_pool() -> Credentials:
+        with ExitStack() as stack:
             try:
-                with ExitStack() as stack:
-                    try:
-                        stack.enter_context(lock_file(directory, timeout_s=0))
-                    except TimeoutError as error:
-                        raise UnavailableError(f"another command is founding the pool of {directory}") from error
-                    await _attempt_founding(session, directory)
-                return load_credentials(directory)
-            except UnavailableError:
-                if options.retry_timeout_s is not None and time.monotonic() - started_at > options.retry_timeout_s:
-                    raise
-            await asyncio.sleep(RETRY_DELAY_S)
+                stack.enter_context(lock_file(directory, timeout_s=0))
+            except TimeoutError as error:
+                raise UnavailableError(f"another command is founding the pool of {directory}") from error
+            await _attempt_founding(session, directory)
+        return load_credentials(directory)
+
+    async with create_session(credentials.identity, options.proxy, options.no_proxy) as session:
+        return await retry_operation(found_pool, RETRY_POLICY, UnavailableError, timeout_s=options.retry_timeout_s)

@@ -1,7 +1,6 @@
 """The file with the pool's root key, which only the commands that change the pool's keys read."""
 
 import re
-import time
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from pathlib import Path
@@ -105,17 +104,12 @@ def open_root_key(path: Path) -> Iterator[RootKeyFile]:
 @asynccontextmanager
 async def wait_for_root_key(path: Path) -> AsyncIterator[RootKeyFile]:
     """Like ``open_root_key``, but wait up to ``LOCK_TIMEOUT_S`` for the lock: `cluster up` takes it by itself too."""
-    deadline = time.monotonic() + LOCK_TIMEOUT_S
 
     async def open_file() -> RootKeyFile:
         return stack.enter_context(open_root_key(path))
 
-    def check_deadline(error: RootKeyBusyError, _: int) -> None:
-        if time.monotonic() >= deadline:
-            raise error
-
     with ExitStack() as stack:
-        yield await retry_operation(open_file, LOCK_RETRY_POLICY, RootKeyBusyError, check_deadline)
+        yield await retry_operation(open_file, LOCK_RETRY_POLICY, RootKeyBusyError, timeout_s=LOCK_TIMEOUT_S)
 
 
 def found_trust_chain(

@@ -1,7 +1,8 @@
-"""Retries and periodic work. They use the event loop's clock and ``random``, which the simulator replaces."""
+"""Retries and periodic work. They use the event loop, ``time`` and ``random``, which the simulator replaces."""
 
 import asyncio
 import random
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NoReturn, TypeVar
@@ -33,16 +34,20 @@ async def retry_operation(
     policy: RetryPolicy,
     errors: type[ErrorT] | tuple[type[ErrorT], ...],
     on_failure: Callable[[ErrorT, int], None] | None = None,
+    timeout_s: float | None = None,
 ) -> T:
-    """Repeat ``operation`` while it raises one of ``errors``. Use ``asyncio.timeout`` to bound the time.
+    """Repeat ``operation`` while it raises one of ``errors``.
 
     ``on_failure`` gets each error and the count of failures so far. It may raise to end the retries.
+    The first error after ``timeout_s`` is raised; the timeout cancels no attempt.
     """
-    failure_count = 0
+    failure_count, started_at = 0, time.monotonic()
     while True:
         try:
             return await operation()
         except errors as error:
+            if timeout_s is not None and time.monotonic() - started_at >= timeout_s:
+                raise
             failure_count += 1
             if on_failure is not None:
                 on_failure(error, failure_count)

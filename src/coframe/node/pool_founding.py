@@ -4,11 +4,11 @@ import asyncio
 import secrets
 from contextlib import suppress
 from http import HTTPStatus
-from typing import NoReturn
 
 import structlog
 from aiohttp import web
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.key_files import ensure_node_key, save_trust_chain
@@ -24,7 +24,7 @@ from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.record_file import CorruptFileError, read_record, write_record
 
-BIND_RETRY_DELAY_S = 5.0
+BIND_RETRY_POLICY = RetryPolicy(5.0)
 WAITING_MESSAGE = (
     "this node has no metadata. A new pool starts at its administrator's first command, such as `coframe pool status`. "
     "If the pool has run before, start its other nodes, or run `coframe pool restore` with a backup"
@@ -96,7 +96,7 @@ def _create_application(directory: NodeDirectory, settings: NodeSettings) -> web
     return application
 
 
-async def serve_founding(directory: NodeDirectory, settings: NodeSettings) -> NoReturn:
+async def serve_founding(directory: NodeDirectory, settings: NodeSettings) -> None:
     """Run until cancelled. A node without a nonce serves nothing."""
     while not directory.founding_nonce_path.exists():
         await asyncio.Event().wait()
@@ -105,17 +105,15 @@ async def serve_founding(directory: NodeDirectory, settings: NodeSettings) -> No
     application = _create_application(directory, settings)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
+    host, port = settings.api_bind_host, settings.address.api_port
     try:
         ssl_context = directory.create_api_context() if settings.tls else None
-        while True:
-            try:
-                await web.TCPSite(
-                    runner, settings.api_bind_host, settings.address.api_port, ssl_context=ssl_context
-                ).start()
-            except OSError as error:
-                log.error("api_port_unavailable", error=str(error))
-                await asyncio.sleep(BIND_RETRY_DELAY_S)
-            else:
-                await asyncio.Event().wait()
+        await retry_operation(
+            lambda: web.TCPSite(runner, host, port, ssl_context=ssl_context).start(),
+            BIND_RETRY_POLICY,
+            OSError,
+            lambda error, _: log.error("api_port_unavailable", error=str(error)),
+        )
+        await asyncio.Event().wait()
     finally:
         await runner.cleanup()

@@ -1,8 +1,7 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
-import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import ExitStack, asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
 from coframe.client.credentials import (
@@ -19,23 +18,16 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.site.invitations import Invitation
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, lock_file
+from coframe.storage.async_locks import wait_for_file_lock
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
 KEY_CHANGE_LOCK_FILE_NAME = ".coframe-key-change.lock"
-LOCK_POLL_INTERVAL_S = 0.05
 
 
-@asynccontextmanager
-async def _lock_key_change(directory: Path) -> AsyncIterator[None]:
+def _lock_key_change(directory: Path) -> AbstractAsyncContextManager[None]:
     """Give one process at a time ``credentials.next.json``, which can be the only copy of the member's key."""
-    with ExitStack() as stack:
-        while True:
-            with suppress(TimeoutError):  # A blocking wait could not be cancelled.
-                stack.enter_context(lock_file(directory / KEY_CHANGE_LOCK_FILE_NAME, 0))
-                break
-            await asyncio.sleep(LOCK_POLL_INTERVAL_S)
-        yield
+    return wait_for_file_lock(directory / KEY_CHANGE_LOCK_FILE_NAME)
 
 
 async def join_pool(

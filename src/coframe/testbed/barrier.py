@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.signatures import SigningKey
@@ -176,16 +177,17 @@ class BarrierClient:
 
     async def _send_request(self, method: str, target: str, body: bytes | None = None) -> float:
         timeout = aiohttp.ClientTimeout(sock_connect=5, sock_read=2 * LONG_POLL_S)
-        deadline = time.monotonic() + (2 * LONG_POLL_S if self._values else CONNECT_TIMEOUT_S)
-        while True:
-            try:
-                async with self._session.request(
-                    method, self._url + target, data=body, headers={TOKEN_HEADER: self._token}, timeout=timeout
-                ) as response:
-                    if response.status != 200:
-                        raise CoframeError(f"the barrier at {self._url} refused the request: {await response.text()}")
-                    return float(await response.text())
-            except (aiohttp.ClientError, TimeoutError) as error:
-                if time.monotonic() > deadline:
-                    raise CoframeError(f"the barrier at {self._url} is unreachable: {error!r}") from error
-                await asyncio.sleep(RETRY_INTERVAL_S)
+        url, errors = self._url + target, (aiohttp.ClientError, TimeoutError)
+
+        async def send_once() -> float:
+            headers = {TOKEN_HEADER: self._token}
+            async with self._session.request(method, url, data=body, headers=headers, timeout=timeout) as response:
+                if response.status != 200:
+                    raise CoframeError(f"the barrier at {self._url} refused the request: {await response.text()}")
+                return float(await response.text())
+
+        timeout_s = 2 * LONG_POLL_S if self._values else CONNECT_TIMEOUT_S
+        try:
+            return await retry_operation(send_once, RetryPolicy(RETRY_INTERVAL_S), errors, timeout_s=timeout_s)
+        except errors as error:
+            raise CoframeError(f"the barrier at {self._url} is unreachable: {error!r}") from error

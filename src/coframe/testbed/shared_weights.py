@@ -8,7 +8,6 @@ import asyncio
 import os
 import secrets
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
@@ -22,10 +21,9 @@ from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import PreparedSubmission
 from coframe.site.weights import WeightsFile
-from coframe.storage.files import lock_file
+from coframe.storage.async_locks import wait_for_file_lock
 
 _SUFFIX = ".weights"
-_LOCK_POLL_INTERVAL_S = 0.02
 
 
 def _replace_by_link(source: Path, target: Path) -> None:
@@ -42,22 +40,13 @@ class SharedWeightsStore:
     async def link_weights(self, weights: BlobRef, target: Path, write_file: Callable[[Path], Awaitable[None]]) -> None:
         """Make ``target`` a link to ``weights``. If they are new, ``write_file`` verifies and writes them."""
         path = self._directory / f"{weights.digest}{_SUFFIX}"
-        with await self._acquire_lock():
+        async with wait_for_file_lock(self._directory / "weights.lock"):
             if not path.exists():
                 self._remove_unused_files()
                 # The thread of a cancelled call can still be writing to its own path.
                 await write_file(partial_path := self._directory / f"{secrets.token_hex(8)}.partial")
                 partial_path.replace(path)
             _replace_by_link(path, target)
-
-    async def _acquire_lock(self) -> ExitStack:
-        """Poll, because a thread that blocks on the lock cannot be cancelled."""
-        stack = ExitStack()
-        while True:
-            with suppress(TimeoutError):
-                stack.enter_context(lock_file(self._directory / "weights.lock", timeout_s=0))
-                return stack
-            await asyncio.sleep(_LOCK_POLL_INTERVAL_S)
 
     def _remove_unused_files(self) -> None:
         for path in self._directory.glob(f"*{_SUFFIX}"):

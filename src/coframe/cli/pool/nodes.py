@@ -27,6 +27,7 @@ from coframe.cli.output import print_json, print_table
 from coframe.cli.pool.started_commands import StartedNodeChange
 from coframe.client.credentials import load_credentials, save_node_urls
 from coframe.client.transport import PoolClient
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.node.node_directory import get_node_directory
 from coframe.node.settings import SETTINGS_FILE_NAME, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -86,12 +87,10 @@ async def _certify_and_fetch_progress(
 
 
 async def _repeat_until_available(fetch: Callable[[], Awaitable[T]]) -> T:
-    while True:
-        try:
-            return await fetch()
-        except UnavailableError as error:
-            click.echo(f"Still waiting: {error}", err=True)
-        await asyncio.sleep(POLL_INTERVAL_S)
+    def print_error(error: UnavailableError, _: int) -> None:
+        click.echo(f"Still waiting: {error}", err=True)
+
+    return await retry_operation(fetch, RetryPolicy(POLL_INTERVAL_S), UnavailableError, print_error)
 
 
 async def _fetch_baseline(client: PoolClient) -> StartedNodeChange:

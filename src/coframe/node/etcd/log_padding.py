@@ -6,7 +6,9 @@ link those copies queue faster than they drain. A snapshot is sent once.
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import map_concurrently
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.quorum import PROBE_REQUEST
@@ -18,7 +20,7 @@ TARGET_ENTRY_COUNT = SNAPSHOT_ENTRY_COUNT + 50  # etcd discards entry 1 in the b
 CONCURRENT_WRITE_COUNT = 32
 PADDING_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 3 * OPERATION_TIMEOUT_S  # A write that an election drops fails only after OPERATION_TIMEOUT_S.
-RETRY_DELAY_S = 0.5
+RETRY_POLICY = RetryPolicy(0.5)
 EMPTY_WRITE = {"success": [{"request_delete_range": PROBE_REQUEST}]}  # The key is absent, so the revision stays.
 
 
@@ -30,11 +32,8 @@ async def pad_log(gateway: EtcdGateway) -> None:
 
     async def append_entry(_: int) -> None:
         # Not gateway.call: its concurrent copies would overload a member that is only slow.
-        while True:
-            with suppress(UnavailableError):
-                await gateway.call_once("kv/txn", EMPTY_WRITE, IDLE_TIMEOUT_S)
-                break
-            await asyncio.sleep(RETRY_DELAY_S)
+        write = partial(gateway.call_once, "kv/txn", EMPTY_WRITE, IDLE_TIMEOUT_S)
+        await retry_operation(write, RETRY_POLICY, UnavailableError)
         if not idle_timeout.expired():
             idle_timeout.reschedule(asyncio.get_running_loop().time() + IDLE_TIMEOUT_S)
 

@@ -12,6 +12,7 @@ import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.concurrency.retries import RetryPolicy
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.agreement import check_agreement, fetch_evidence
@@ -64,10 +65,9 @@ from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
 FAST_POLL_DURATION_S = 10.0
-MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2 * TAKEOVER_TIMEOUT_S  # A node whose rejoins keep failing must let the lock expire.
-MIN_REREAD_DELAY_S = 1.0
-MAX_REREAD_DELAY_S = 15.0  # Between two reads of a log that counts as lost.
+RESTART_POLICY = RetryPolicy(0.25, MAX_RETRY_DELAY_S, growth_factor=1.5)
+REREAD_POLICY = RetryPolicy(1.0, 15.0)  # Between two reads of a log that counts as lost.
 PROMOTION_TIMEOUT_S = 60.0
 MAX_SHORT_FOUNDING_COUNT = 2  # The first finds a slow minority, and the second does without it.
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
@@ -115,7 +115,7 @@ class EtcdMember:
         self._surviving_log: tuple[tuple[int, int, int], VoterView] | None = None  # Its rank, and its voters.
         self._has_failed = False
         self._founding_count = 0  # Since the member last had a quorum.
-        self._retry_delay_s = MIN_RETRY_DELAY_S
+        self._failure_count = 0
         self._next_rejoin_at = 0.0
 
     async def run(self) -> None:
@@ -132,8 +132,8 @@ class EtcdMember:
             finally:
                 self._state.member, self._scrubber = MemberStatus("joining", ""), None
             await self._start_waiting()
-            await asyncio.sleep(self._retry_delay_s)
-            self._retry_delay_s = min(1.5 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+            self._failure_count += 1
+            await asyncio.sleep(RESTART_POLICY.compute_delay(self._failure_count))
 
     async def verify_database(self) -> bool:
         """Return whether every record of the running member matches its checksum. If not, the member stops."""
@@ -224,12 +224,12 @@ class EtcdMember:
 
     async def _raise_on_readable_log(self) -> NoReturn:
         """A read error counts as damage, but may be transient. The wait then starts again, with the log's position."""
-        delay_s = MIN_REREAD_DELAY_S
+        failure_count = 1
         while True:
-            await asyncio.sleep(delay_s)
+            await asyncio.sleep(REREAD_POLICY.compute_delay(failure_count))
             if self._state.member.log_position is None and await self._is_lost_log_readable():
                 raise UnavailableError("the etcd log that counted as lost is readable again")
-            delay_s = min(2 * delay_s, MAX_REREAD_DELAY_S)
+            failure_count += 1
 
     async def _start_member(self, stack: AsyncExitStack) -> EtcdProcess:
         action, statuses = await run_until_first(self._raise_on_readable_log(), self._wait_for_action())
@@ -407,7 +407,7 @@ class EtcdMember:
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
                 self._on_caught_up()
-                self._retry_delay_s, self._has_failed, self._founding_count = MIN_RETRY_DELAY_S, False, 0
+                self._failure_count, self._has_failed, self._founding_count = 0, False, 0
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
             else:

@@ -15,6 +15,7 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.formats.budget import compute_round_budget
@@ -159,12 +160,12 @@ class RoundFollower:
             self._changes.notify()
 
     async def _serve_round(self, state: RoundState) -> bool:
-        while self.active is None:
-            try:
-                self.active = await self._prepare_round(state)
-            except (CoframeError, OSError) as error:
-                logger.warning("round_preparation_failed", round=state.round_number, error=str(error))
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        def log_failure(error: Exception, _: int) -> None:
+            logger.warning("round_preparation_failed", round=state.round_number, error=str(error))
+
+        if self.active is None:
+            prepare_round, policy = partial(self._prepare_round, state), RetryPolicy(HEARTBEAT_INTERVAL_S)
+            self.active = await retry_operation(prepare_round, policy, (CoframeError, OSError), log_failure)
         self._changes.notify()
         self._notify()
         active = self.active

@@ -3,15 +3,17 @@
 The selection only divides the work. Safety rests on the signatures of two regions, whichever they are.
 """
 
-import asyncio
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from enum import IntEnum
+from functools import partial
 from statistics import mode
 from typing import NamedTuple
 
 import structlog
 from xxhash import xxh3_64_intdigest
 
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.keys.node_keys import NodeKeys
@@ -149,12 +151,13 @@ class CheckerSelection:
             start_task(self._store_wrong_result(result))
 
     async def _store_wrong_result(self, result: WrongResult) -> None:
-        for _ in range(MAX_REPORT_ATTEMPT_COUNT):
-            try:
-                await record_wrong_result(self._metadata, result)
-                return
-            except RefusalError:
-                await asyncio.sleep(FAILURE_TIMEOUT_S)
+        def check_attempt_count(error: RefusalError, failure_count: int) -> None:
+            if failure_count == MAX_REPORT_ATTEMPT_COUNT:
+                raise error
+
+        store_result = partial(record_wrong_result, self._metadata, result)
+        with suppress(RefusalError):
+            await retry_operation(store_result, RetryPolicy(FAILURE_TIMEOUT_S), RefusalError, check_attempt_count)
 
     async def run(self) -> None:
         await run_until_first(self._follow_wrong_results(), self._follow_peers())

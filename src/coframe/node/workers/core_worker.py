@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from coframe.concurrency.garbage import collect_until_freed
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.balancing import compute_excess_counts, select_balanced_nodes, select_deficits
@@ -116,14 +117,14 @@ class CoreWorker:
     async def load(cls, runtime: NodeRuntime, control: ControlClient) -> Self:
         """Wait until the metadata store has a quorum."""
         ledger = Ledger(runtime.metadata, runtime.keys)
-        while True:
-            try:
-                await fetch_cluster_version(runtime.metadata)
-                await continue_earlier_recovery(runtime.metadata)
-                await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
-                return cls(runtime, control, ledger, await RoundView.load(ledger))
-            except UnavailableError:
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+        async def load_worker() -> Self:
+            await fetch_cluster_version(runtime.metadata)
+            await continue_earlier_recovery(runtime.metadata)
+            await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
+            return cls(runtime, control, ledger, await RoundView.load(ledger))
+
+        return await retry_operation(load_worker, RetryPolicy(HEARTBEAT_INTERVAL_S), UnavailableError)
 
     async def run(self) -> None:
         settings = self._runtime.settings

@@ -13,6 +13,7 @@ from typing import NoReturn
 import structlog
 
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, stop_process
+from coframe.concurrency.retries import RetryPolicy
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.certificates import describe_certificate_warning
 from coframe.node.etcd.process import find_etcd_executable
@@ -43,8 +44,7 @@ from coframe.storage.blobs.status import delete_status_files
 
 API_WORKER_MODULE = "coframe.node.workers.api_worker"
 WORKER_STOP_GRACE_PERIOD_S = 3.0
-MIN_RESTART_DELAY_S = 0.1
-MAX_RESTART_DELAY_S = 5.0
+RESTART_POLICY = RetryPolicy(0.1, 5.0)
 STABLE_RUN_S = 10.0  # A worker that ran for this long restarts after the minimum delay.
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 
@@ -104,21 +104,20 @@ async def _run_worker(
 
 async def supervise_worker(command: list[str], environment: dict[str, str], may_serve: asyncio.Event) -> NoReturn:
     """Restart the worker when it exits. Also restart a silent API worker, whose connections would stay open."""
-    restart_delay_s, silence_count = MIN_RESTART_DELAY_S, 0
+    failure_count = silence_count = 0
     initial_timeout_s = SILENCE_TIMEOUT_S if command[0] == API_WORKER_MODULE else math.inf
     while True:
         # If the silence has a cause outside the worker, the timeout soon exceeds its duration.
         timeout_s = initial_timeout_s * 2**silence_count
         exit_code, duration_s = await _run_worker(command, environment, may_serve, timeout_s)
-        if duration_s > STABLE_RUN_S:
-            restart_delay_s = MIN_RESTART_DELAY_S
+        failure_count = 1 if duration_s > STABLE_RUN_S else failure_count + 1
+        restart_delay_s = RESTART_POLICY.compute_delay(failure_count)
         if exit_code is None:
             silence_count = 0 if duration_s > 2 * BUSY_TIMEOUT_FACTOR * timeout_s else silence_count + 1
             log.error("worker_silent", worker=command[0], timeout_s=timeout_s, restart_delay_s=restart_delay_s)
         else:
             log.error("worker_exited", worker=command[0], exit_code=exit_code, restart_delay_s=restart_delay_s)
         await asyncio.sleep(restart_delay_s)
-        restart_delay_s = min(2 * restart_delay_s, MAX_RESTART_DELAY_S)
 
 
 def _build_worker_environment(settings: NodeSettings, role_changed_at: float) -> dict[str, str]:
