@@ -4,9 +4,10 @@ from types import SimpleNamespace
 
 from aiohttp import web
 
-from coframe.node.control import PATH_PREFIX, ControlClient, Handler, run_handler
+from coframe.node.control import PATH_PREFIX, ControlClient
 from coframe.node.rounds.reducer import UPDATE_STRIPE_PATH
 from coframe.node.rounds.result_builder import RESULT_PATH
+from coframe.node.rpc import Handler, run_handler
 from tests.deterministic.exchanges import Exchange, Listener
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.world import World
@@ -16,14 +17,14 @@ Listeners = dict[int, Listener]  # By node index.
 
 class SimulatedControlClient(ControlClient):
     def __init__(self, world: World, listeners: Listeners) -> None:
-        def post_request(url: str, data: bytes, server_hostname: str) -> Exchange:
+        def send_request(method: str, url: str, data: bytes, server_hostname: str) -> Exchange:
             host, _, path = url.partition(PATH_PREFIX)
             if path == RESULT_PATH:
                 world.record_event("result_requested", to=int(host))
-            return Exchange(world, int(host), listeners.get(int(host)), "POST", path, data)
+            return Exchange(world, int(host), listeners.get(int(host)), method, path, data)
 
         self._settings = SimpleNamespace(get_control_url=str, nodes=[SimpleNamespace(host="")] * len(world.nodes))
-        self._session = SimpleNamespace(post=post_request)
+        self._session = SimpleNamespace(request=send_request)
 
 
 def listen_for_control(world: World, routes: dict[str, Handler]) -> Listener:

@@ -9,11 +9,11 @@ import structlog
 from aiohttp import web
 
 from coframe.concurrency.retries import RetryPolicy, retry_operation
-from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.key_files import ensure_node_key, save_trust_chain
 from coframe.node.keys.key_store import CHAIN_KEY
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.rpc import add_release_header
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import InitialRecords, read_initial_records, write_initial_records
 from coframe.protocol.encoding import Digest, decode_message, encode_message, hash_message

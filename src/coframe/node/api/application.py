@@ -29,10 +29,10 @@ from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.refusal_pauses import create_pause_middleware, record_caller
 from coframe.node.api.releases import check_caller_release
-from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.recovery.pool_log import RecoveringError
+from coframe.node.rpc import add_release_header
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError

@@ -18,8 +18,9 @@ from coframe.node.etcd.guard import VoterView
 from coframe.node.etcd.membership import MemberChange, plan_exclusion
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, PROBE_TIMEOUT_S
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
-from coframe.node.etcd.supervisor_api import CONNECTION_ERRORS, get_status_timeout_s, open_status_session
+from coframe.node.etcd.supervisor_api import get_status_timeout_s
 from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.rpc import create_session
 from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MAX_STALL_S
@@ -62,7 +63,7 @@ class VoterExcluder:
                 session.get(f"{url}/version") as response,
             ):
                 await response.read()
-        except CONNECTION_ERRORS as error:
+        except (aiohttp.ClientError, OSError, ValueError) as error:  # A malformed host raises ValueError.
             is_refused = isinstance(getattr(error, "os_error", None), ConnectionRefusedError)
             return is_refused or time.monotonic() - self._silent_since.setdefault(url, started_at) >= silence_timeout_s
         self._silent_since.pop(url, None)
@@ -95,7 +96,7 @@ class VoterExcluder:
         return True
 
     async def run(self) -> NoReturn:
-        async with open_status_session(self._state.ssl_context) as session:
+        async with create_session(self._state.ssl_context) as session:
             while True:
                 await wait_for_tick(IDLE_POLL_INTERVAL_S)
                 if self._state.member.is_leader:
@@ -109,7 +110,7 @@ class VoterExcluder:
         state = self._state
         with suppress(UnavailableError, TimeoutError):
             timeout_s = STOP_TIMEOUT_S + STOP_ROUND_TRIP_COUNT * state.round_trip_s
-            async with asyncio.timeout(timeout_s), open_status_session(state.ssl_context) as session:
+            async with asyncio.timeout(timeout_s), create_session(state.ssl_context) as session:
                 if not await self._exclude_voter(session, 0):
                     return
                 urls = tuple(sorted(await fetch_voter_urls(self._gateway)))

@@ -3,24 +3,30 @@
 import asyncio
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import aclosing, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from typing import TypeVar
 
+import aiohttp
 import msgspec
 import structlog
 
 from coframe.concurrency.tasks import start_task
-from coframe.protocol.errors import UnavailableError
+from coframe.node.rpc import Endpoint, create_session, send_request
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NodeAddress
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.checksums import DamagedRecordError, Records
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, EtcdGateway
 
+CALL_PATH_PREFIX = "/v3/"
 VERIFY_METHOD = "supervisor/verify"
 EVIDENCE_METHOD = "supervisor/evidence"
 VERIFY_TIMEOUT_S = 60.0
 REPLICA_READ_TIMEOUT_S = 2.0
+# A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
+REQUEST_ERRORS = (CoframeError, TimeoutError, ValueError)
 
 T = TypeVar("T")
 
@@ -45,6 +51,12 @@ class EvidenceReply(msgspec.Struct, frozen=True):
     summary: LogSummary | None  # None unless the node has an intact log of the requested epoch and position.
 
 
+def send_supervisor_request(
+    session: aiohttp.ClientSession, node: NodeAddress, method: str, path: str, message: object = None
+) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+    return send_request(session, Endpoint(node.supervisor_url, node.supervisor_url), path, message, method)
+
+
 async def call_supervisor(
     node: NodeAddress,
     ssl_context: ssl.SSLContext,
@@ -53,11 +65,14 @@ async def call_supervisor(
     request: msgspec.Struct | None = None,
     timeout_s: float = OPERATION_TIMEOUT_S,
 ) -> T | None:
-    """Return None if the node does not answer. A ValueError comes from a malformed host or reply."""
-    with suppress(UnavailableError, ValueError, msgspec.ValidationError):
-        async with aclosing(EtcdGateway.connect_tls(node.supervisor_url, ssl_context)) as gateway:
-            reply = await gateway.call_once(method, msgspec.to_builtins(request or {}), timeout_s)
-        return msgspec.convert(reply, reply_type)
+    """Return None if the node does not answer, or its reply is malformed."""
+    with suppress(*REQUEST_ERRORS):
+        async with (
+            create_session(ssl_context) as session,
+            asyncio.timeout(timeout_s),
+            send_supervisor_request(session, node, "POST", CALL_PATH_PREFIX + method, request) as response,
+        ):
+            return decode_message(await response.read(), reply_type)
     return None
 
 

@@ -127,8 +127,8 @@ class SupervisorState:
                 self._foreign_indices.append(index)
                 statuses.append(None)
                 continue
-            if isinstance(reply, aiohttp.ClientConnectorCertificateError):
-                self._peer_certificate_problem = f"node {index}'s certificate is invalid: {reply.certificate_error}"
+            if isinstance(cause := getattr(reply, "__cause__", None), aiohttp.ClientConnectorCertificateError):
+                self._peer_certificate_problem = f"node {index}'s certificate is invalid: {cause.certificate_error}"
             elif isinstance(reply, MemberStatus):
                 self.adopt_node_set(reply.node_set or None)
             elif isinstance(reply, OtherNodeError):

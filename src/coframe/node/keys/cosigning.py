@@ -11,11 +11,11 @@ from aiohttp import web
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import map_in_slices, run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
-from coframe.node.control import Handler
 from coframe.node.http_buffers import build_reply
 from coframe.node.keys.history_checker import Decision, HistoryChecker, build_log_head
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.pool_log import PoolLog
+from coframe.node.rpc import Handler
 from coframe.protocol.encoding import Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_log import LogHead

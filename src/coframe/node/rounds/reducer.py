@@ -22,7 +22,7 @@ from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum, Stripe
 from coframe.concurrency.core_groups import repeat_on_other_cores
 from coframe.concurrency.tasks import TaskCache, map_concurrently, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
-from coframe.node.control import ControlClient, Handler
+from coframe.node.control import ControlClient
 from coframe.node.http_buffers import receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.checking_regions import CheckerSelection, select_evaluator
@@ -30,6 +30,7 @@ from coframe.node.rounds.fills import Fills
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
+from coframe.node.rpc import Handler
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError

@@ -18,10 +18,10 @@ from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.certificates import describe_certificate_warning
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.etcd.replica import MetadataReplica
-from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.pool_founding import serve_founding
+from coframe.node.rpc import create_session
 from coframe.node.settings import ROLE_CHANGE_VARIABLE, NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files
 from coframe.node.startup import prepare_node_directory
@@ -172,7 +172,7 @@ async def supervise_node(
     """Run until cancelled."""
     delete_status_files(directory.blobs_directory)
     ssl_context = directory.create_node_client_context()
-    async with open_status_session(ssl_context) as session:
+    async with create_session(ssl_context) as session:
         state = SupervisorState(directory, settings, ssl_context, session)
         replica = MetadataReplica(state, trust_disk)
         await run_until_first(
