@@ -71,9 +71,7 @@ REVERTED_FIXES = {
             ),
         ],
     ),
-    "exit_without_quorum": Mutation(
-        "crash", 1_000_002_200, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]
-    ),
+    "exit_without_quorum": Mutation("crash", 1_000_002_200, [Edit(CoreWorker, "load", {"UnavailableError)": "())"})]),
     "silent_api_worker": Mutation(
         "honest penalty",
         23_000_001_921,
