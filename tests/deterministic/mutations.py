@@ -59,7 +59,7 @@ REVERTED_FIXES = {
             Edit(
                 RoundTimer,
                 "record_transfers",
-                {"transfer.delay_s + increase_s": "max(transfer.delay_s, delay_ms / 1000)"},
+                {"min(increase_s, ": "min(delay_ms / 1000 - transfer.delay_s, "},
             ),
             Edit(
                 TransferMonitor,

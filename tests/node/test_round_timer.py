@@ -303,6 +303,29 @@ def test_delays_of_successive_requests_to_one_node_add_up(timer, second_worker_i
     assert (list_reasons(timer, 219.9), list_reasons(timer, 220)) == ([], [Reason.AUDIT_TIMEOUT])
 
 
+@pytest.mark.parametrize(
+    "record_overlap",
+    [
+        lambda timer: timer.record_disturbance(82),
+        lambda timer: timer.record_transfers(1, {"slow": 5000}, 89),
+        lambda timer: timer.record_transfers(0, {"slow": 5000}, 89, worker_index=1),
+    ],
+    ids=["disturbance", "other_node", "other_worker"],
+)
+def test_overlapping_outages_are_credited_once(timer, record_overlap):
+    timer.record_slot(SAVED, 80)
+    record_overlap(timer)
+    timer.record_transfers(0, {"slow": 10_000}, 90)
+    assert (list_reasons(timer, 109.9), list_reasons(timer, 110)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
+def test_reports_that_arrive_together_lose_no_credit(timer):
+    timer.record_slot(SAVED, 80)
+    for delay_ms in (2000, 4000, 6000):
+        timer.record_transfers(0, {"slow": delay_ms}, 90)
+    assert (list_reasons(timer, 105.9), list_reasons(timer, 106)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
 def test_reports_that_arrive_out_of_order_are_credited_once(timer):
     timer.record_slot(SAVED, 80)
     for now in range(85, 100):

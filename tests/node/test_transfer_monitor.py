@@ -10,9 +10,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from coframe.concurrency.intervals import IntervalUnion
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.api import request_waits
-from coframe.node.api.request_waits import IntervalUnion, RequestWaits
+from coframe.node.api.request_waits import RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.transfers import WorkerReport
 from coframe.protocol.encoding import decode_message, encode_message

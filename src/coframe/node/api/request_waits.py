@@ -1,7 +1,6 @@
 """The intervals in which a request waits for the node. Only a wait that ``count_node_wait`` marks is credited."""
 
 import time
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
@@ -9,23 +8,6 @@ from contextvars import ContextVar
 Interval = tuple[float, float]
 # Smaller shares are a healthy node's latency. A site that kept a request open on every worker could add those up.
 MIN_WAIT_FRACTION = 0.1
-
-
-class IntervalUnion:
-    """``total_s`` is the length of the union of the added intervals, and never decreases."""
-
-    def __init__(self) -> None:
-        self.total_s = 0.0
-        self._bounds: list[float] = []  # The start and the end of each disjoint interval, in order.
-
-    def add_interval(self, start: float, end: float) -> None:
-        low, high = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
-        low, high = low - low % 2, high + high % 2
-        overlapped = self._bounds[low:high]
-        start, end = min([start, *overlapped]), max([end, *overlapped])
-        covered_s = sum(last - first for first, last in zip(overlapped[::2], overlapped[1::2], strict=True))
-        self.total_s += max(0.0, end - start - covered_s)
-        self._bounds[low:high] = start, end
 
 
 class RequestWaits:

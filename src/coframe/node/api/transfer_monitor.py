@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import structlog
 from aiohttp import web
 
+from coframe.concurrency.intervals import IntervalUnion
 from coframe.concurrency.ticks import get_tick_delay
 from coframe.concurrency.timing import (
     FAILOVER_S,
@@ -21,7 +22,7 @@ from coframe.concurrency.timing import (
 )
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.interim_replies import InterimReplies
-from coframe.node.api.request_waits import REQUEST_WAITS, IntervalUnion, RequestWaits
+from coframe.node.api.request_waits import REQUEST_WAITS, RequestWaits
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView

@@ -1,13 +1,16 @@
 """The time policy of a round: when it closes, when an audit times out and when the next round opens.
 
 It reads no clock and does no I/O. Times are seconds of round time, which starts at the opening and stops while no
-majority of the nodes works. ``docs/formats/timing-rules.md`` states the rules.
+majority of the nodes works. A site's credit is the length of the union of its ``ServiceOutage`` intervals.
+``docs/formats/timing-rules.md`` states the rules.
 """
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+from coframe.concurrency.intervals import IntervalUnion
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.node.state.ledger import Slot
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -23,13 +26,22 @@ def compute_opening_delay_s(policy: RoundPolicy, previous_age_s: float) -> float
     return max(0.0, policy.interval_ms / 1000 - previous_age_s)
 
 
+class ServiceOutage(NamedTuple):
+    """An interval that the coordinator may have cost ``participant``, or every site if that is None."""
+
+    start_s: float
+    end_s: float
+    participant: str | None = None
+
+
 @dataclass
 class _Transfer:
     """What one API worker has reported of one step."""
 
     started_at: float
     reported_at: float
-    delay_s: float = 0.0  # The time that the node cost the site.
+    delay_s: float = 0.0  # The time that the site has waited for the worker.
+    credited_until: float = -math.inf  # The end of the last outage that stands for a part of ``delay_s``.
 
 
 @dataclass
@@ -38,10 +50,11 @@ class _Step:
 
     slot: Slot
     started_at: float
-    initial_disturbed_s: float
+    initial_service_time_s: float
     audit_started_at: float
     earlier_site_time_s: float  # What the site itself took for its earlier answers.
     transfers: dict[tuple[int, int], _Transfer] = field(default_factory=dict)  # By node and worker index.
+    outages: IntervalUnion = field(default_factory=IntervalUnion)  # The site's own, in service time.
     missed_s: float = 0.0  # The round time since ``audit_started_at`` that this node took from other nodes.
 
     def is_in_transfer(self, now: float) -> bool:
@@ -58,7 +71,7 @@ class RoundTimer:
         self.stall_s = 0.0
         self._shared_credit_s = 0.0
         self._disturbed_until = -math.inf
-        self._disturbed_s = 0.0  # The total length of the disturbances, up to ``_disturbed_until``.
+        self._pool_outages = IntervalUnion()  # Those of every site.
         self._reported_delays_ms: dict[tuple[int, int, str, str], int] = {}  # By node, worker, run and participant.
         self._uploads: dict[str, _Step] = {}
         self._challenges: dict[str, _Step] = {}  # The oldest audit is first.
@@ -72,11 +85,18 @@ class RoundTimer:
         if slot.verdict is not None or len(slot.answers) == EXCHANGE_COUNT:
             self._challenges.pop(slot.participant, None)
             return
-        step = _Step(slot, now, self._get_disturbed_time(now), now, 0.0)
+        step = _Step(slot, now, self._get_service_time(now), now, 0.0)
         if (answered := self._challenges.get(slot.participant)) is not None:
             step.audit_started_at, step.missed_s = answered.audit_started_at, answered.missed_s
             step.earlier_site_time_s = answered.earlier_site_time_s + self._get_site_time(answered, now)
         (self._challenges if slot.is_saved else self._uploads)[slot.participant] = step
+
+    def _record_outage(self, outage: ServiceOutage) -> None:
+        """The only source of credit. An outage of every site must not start before the previous call's ``now``."""
+        if outage.participant is None:
+            self._pool_outages.add_interval(outage.start_s, outage.end_s)
+        elif step := self._get_step(outage.participant):
+            step.outages.add_interval(self._get_service_time(outage.start_s), self._get_service_time(outage.end_s))
 
     def record_transfers(
         self, node_index: int, delays_ms: Mapping[str, int], now: float, worker_index: int = 0, run_id: str = ""
@@ -89,21 +109,24 @@ class RoundTimer:
             key = node_index, worker_index, run_id, participant
             increase_s = max(0, delay_ms - (previous_ms := self._reported_delays_ms.get(key, 0))) / 1000
             self._reported_delays_ms[key] = max(previous_ms, delay_ms)
-            if step := self._uploads.get(participant) or self._challenges.get(participant):
+            if step := self._get_step(participant):
                 transfer = step.transfers.setdefault((node_index, worker_index), _Transfer(now, now))
                 transfer.reported_at = now
                 # The increase may include part of the site's previous step.
-                transfer.delay_s = min(transfer.delay_s + increase_s, now - step.started_at)
+                if (increase_s := min(increase_s, now - step.started_at - transfer.delay_s)) > 0:
+                    # A report has no times. The waits of one worker are disjoint, even if its reports arrive at once.
+                    start_s = max(now - increase_s, transfer.credited_until)
+                    transfer.delay_s, transfer.credited_until = transfer.delay_s + increase_s, start_s + increase_s
+                    self._record_outage(ServiceOutage(start_s, transfer.credited_until, participant))
 
     def record_disturbance(self, now: float) -> None:
         """Some node is failing now, so any site may need ``FAILOVER_S`` to reach another."""
-        self._disturbed_s += min(FAILOVER_S, now + FAILOVER_S - self._disturbed_until)
         self._disturbed_until = now + FAILOVER_S
+        self._record_outage(ServiceOutage(now, self._disturbed_until))
 
     def record_gap(self, duration_s: float, now: float) -> None:
         """This node missed the ``duration_s`` before ``now``, so it counts none of that time against a site."""
-        already_counted_s = min(duration_s, max(0.0, self._disturbed_until - (now - duration_s)))
-        self._disturbed_s += duration_s - already_counted_s
+        self._record_outage(ServiceOutage(now - duration_s, now))
         for step in self._challenges.values():
             step.missed_s += duration_s
 
@@ -122,7 +145,7 @@ class RoundTimer:
             for (index, worker), transfer in step.transfers.items():
                 is_lost = index == node_index and worker_index in (None, worker)
                 if is_lost and now - transfer.reported_at <= FAILURE_TIMEOUT_S + REPORT_LIFETIME_S:
-                    transfer.delay_s = max(transfer.delay_s, transfer.reported_at - transfer.started_at)
+                    self._record_outage(ServiceOutage(transfer.started_at, transfer.reported_at, step.slot.participant))
 
     def record_stall(self, duration_s: float, now: float) -> None:
         """A node stayed ready but could record nothing for ``duration_s``, so sites with no slot may have waited."""
@@ -182,13 +205,17 @@ class RoundTimer:
             "the coordinator had cost the site more time than the round could give back",
         )
 
-    def _get_disturbed_time(self, now: float) -> float:
-        return self._disturbed_s - max(0.0, self._disturbed_until - now)
+    def _get_step(self, participant: str) -> _Step | None:
+        return self._uploads.get(participant) or self._challenges.get(participant)
 
-    def _get_credit(self, step: _Step, now: float) -> float:
-        """Return how much of the step's duration the coordinator may have caused."""
-        disturbed_s = self._get_disturbed_time(now) - step.initial_disturbed_s
-        return min(now - step.started_at, disturbed_s + sum(transfer.delay_s for transfer in step.transfers.values()))
+    def _get_service_time(self, time_s: float) -> float:
+        """Return the round time ``time_s`` without the outages of every site before it."""
+        return time_s - self._pool_outages.get_length_before(time_s)
 
     def _get_site_time(self, step: _Step, now: float) -> float:
-        return now - step.started_at - self._get_credit(step, now)
+        """Return the step's duration without its outages."""
+        service_time_s = self._get_service_time(now)
+        return max(0.0, service_time_s - step.initial_service_time_s - step.outages.get_length_before(service_time_s))
+
+    def _get_credit(self, step: _Step, now: float) -> float:
+        return now - step.started_at - self._get_site_time(step, now)
