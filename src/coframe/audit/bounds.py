@@ -10,7 +10,6 @@ from coframe.protocol.audit_policy import CheckCounts
 
 COLUMN_DETECTION = 1 - 1 / SHARE_COUNT  # A false sum or circuit fits one hidden share.
 PRODUCT_DETECTION = COLUMN_DETECTION**2
-WRAPPED_DETECTION = 1 / 4  # Of an error of 2**31, which both random factors of a check must leave odd.
 
 
 def compute_weight_bound(

@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.node.etcd.extraction import extract_records
+from coframe.node.etcd.extraction import extract_database
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.write_ahead_log import read_log
 from coframe.protocol.errors import UnavailableError
@@ -207,5 +207,5 @@ async def test_extraction_covers_snapshots_and_the_entries_after_the_commit_inde
         await cluster.stop()
         for node_index in (A, B, C):
             directory = cluster.get_node_directory(node_index)
-            records = await extract_records(directory, cluster.settings, directory.etcd_state_directory)
+            records = (await extract_database(directory, cluster.settings, directory.etcd_state_directory)).records
             assert records.keys() >= {*keys, *(["uncommitted"] if node_index == leader else [])}

@@ -85,10 +85,6 @@ def write_standalone_copy(state_directory: Path, output_directory: Path) -> None
     (output_directory / wal.WAL_PATH / wal.FIRST_SEGMENT_NAME).write_bytes(wal.encode_segment(records))
 
 
-async def extract_records(directory: NodeDirectory, settings: NodeSettings, state_directory: Path) -> dict[str, bytes]:
-    return (await extract_database(directory, settings, state_directory)).records
-
-
 async def extract_database(
     directory: NodeDirectory, settings: NodeSettings, state_directory: Path
 ) -> ExtractedDatabase:

@@ -1,4 +1,4 @@
-"""When the current round is expected to close and end, for the pool's status."""
+"""When the current round is expected to close and the next one to open, for the pool's status."""
 
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.progress import RoundTimes
@@ -7,14 +7,13 @@ from coframe.storage.clock import get_unix_time_ms
 
 
 def estimate_round_times(state: RoundState, active: ActiveRound | None, opening_delay_s: float | None) -> RoundTimes:
-    closing_s = ending_s = None
-    if state.phase != "ended" and active is not None and active.record == state.record:
+    closing_s = None
+    if state.phase == "open" and active is not None and active.record == state.record:
         now = active.clock.get_time()
-        ending_s = active.timer.budget.total_ms / 1000 - now
-        closing_s = active.timer.get_closing_time(now) - now if state.phase == "open" else None
+        closing_s = active.timer.get_closing_time(now) - now
     if opening_delay_s is not None and closing_s is not None:
         opening_delay_s = max(opening_delay_s, closing_s)
-    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, ending_s, opening_delay_s)))
+    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, opening_delay_s)))
 
 
 def _convert_delay(delay_s: float | None) -> int | None:

@@ -19,11 +19,10 @@ T = TypeVar("T")
 
 
 class RoundTimes(Message, frozen=True):
-    """Estimates in Unix milliseconds. An outage of a majority of the nodes moves all of them."""
+    """Estimates in Unix milliseconds. An outage of a majority of the nodes moves both."""
 
     round_number: Count
     closes_at_ms: Count | None  # Unless every site has a verdict sooner. None if the round is not open.
-    ends_by_ms: Count | None  # The end of the round's budget. None if the round has ended.
     next_opening_at_ms: Count | None  # None if the pool is paused, or if a round opens as soon as this one ends.
 
 
