@@ -21,6 +21,7 @@ from structlog.testing import capture_logs
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.cli.logging_setup import configure_logging
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.concurrency.retries import RetryPolicy
 from coframe.datasets.disk_cache import MIN_FREE_SIZE, DiskCache
 from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
@@ -203,7 +204,7 @@ async def test_status_of_a_site_whose_key_is_refused(nodes, site_directory, monk
         raise RefusalError(Reason.UNAUTHENTICATED, "the key was revoked")
 
     monkeypatch.setattr("tests.site.mock_node.verify_authorization", refuse_key)
-    monkeypatch.setattr("coframe.site.agent.MIN_ERROR_DELAY_S", 600)
+    monkeypatch.setattr("coframe.site.agent.ERROR_RETRY_POLICY", RetryPolicy(600))
     agent = start_agent(site_directory)
     await wait_until(lambda: agent.done() or read_status(site_directory, 1).notices, 30)
     status = read_status(site_directory, 1)

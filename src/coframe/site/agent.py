@@ -17,6 +17,7 @@ from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_
 from coframe.client.network_settings import build_client_options
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, Exchange, PoolClient
+from coframe.concurrency.retries import RetryPolicy
 from coframe.datasets import LogError
 from coframe.datasets.reader import StoreUnavailableError
 from coframe.model.frame_encoder import EncoderError
@@ -48,8 +49,8 @@ from coframe.site.site_model import SiteModel
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
-MIN_ERROR_DELAY_S = 1.0
 MAX_ERROR_DELAY_S = 60.0
+ERROR_RETRY_POLICY = RetryPolicy(1.0, MAX_ERROR_DELAY_S)
 POLL_INTERVAL_S = 15.0
 LOADING_POLL_INTERVAL_S = 0.1
 LOADING_LOG_INTERVAL_S = 60.0
@@ -153,7 +154,7 @@ class SiteAgent:
         self._needs_tuning = settings.tuned_export_path is not None  # The file may be of other settings or logs.
         self._export_writer = ExportWriter(directory, settings)
         self._revision_jobs = RevisionJobs(self._update_export)
-        self._error_delay_s = MIN_ERROR_DELAY_S
+        self._error_count = 0  # Since the last completed round.
         self._has_ended_round = False
         self._is_declining = True  # Until a receipt shows that the present logs and limits permit a delta.
         self._has_clock_error: bool | None = None
@@ -195,9 +196,10 @@ class SiteAgent:
             await self._export_writer.update_export()
 
     async def _wait_after_error(self, error: Exception) -> None:
-        logger.error("retrying after an error", cause=str(error), delay_s=self._error_delay_s)
-        await asyncio.sleep(self._error_delay_s)
-        self._error_delay_s = min(2 * self._error_delay_s, MAX_ERROR_DELAY_S)
+        self._error_count += 1
+        delay_s = ERROR_RETRY_POLICY.compute_delay(self._error_count)
+        logger.error("retrying after an error", cause=str(error), delay_s=delay_s)
+        await asyncio.sleep(delay_s)
 
     async def _run_session(self, credentials: Credentials, contributor: LogContributor) -> None:
         """Take part with one key. After a refusal, wait and return: the key may be rotated, reinstated or restored."""
@@ -326,7 +328,7 @@ class SiteAgent:
                 self._needs_restart = True
                 return
             self._record_entry(await site.run_round(current))
-            self._error_delay_s = MIN_ERROR_DELAY_S
+            self._error_count = 0
         except (CoframeError, OSError) as error:
             if _is_fatal(error):
                 raise
