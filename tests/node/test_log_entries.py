@@ -314,3 +314,24 @@ async def test_concurrent_acknowledgments_share_transactions_and_final_ones_need
         reply = WitnessReply("a" * 64, index, polled_at_ms=1)
         await asyncio.gather(*(recorder.record_reply(f"site-{site}", reply, final_index) for site in range(1500)))
     assert batch_sizes == [1000, 500] and len(await store.list_keys(REPLY_PREFIX)) == 1500
+
+
+async def test_acknowledgment_does_not_wait_for_the_transaction_in_flight(store, monkeypatch):
+    """Between regions, each transaction delays a revision's finality by up to two round trips."""
+    transact, recorder, is_sent = store.transact, ReplyRecorder(store), asyncio.Event()
+
+    async def block_first_transaction(expected, puts):
+        if not is_sent.is_set():
+            is_sent.set()
+            await asyncio.wait([second])
+        return await transact(expected, puts)
+
+    async def record_second_reply():
+        await is_sent.wait()
+        await recorder.record_reply("second", reply, 6)
+
+    monkeypatch.setattr(store, "transact", block_first_transaction)
+    reply, second = WitnessReply("a" * 64, 7), asyncio.create_task(record_second_reply())
+    async with asyncio.timeout(10):
+        await recorder.record_reply("first", reply, 6)
+    assert await store.list_keys(REPLY_PREFIX) == [REPLY_PREFIX + "first", REPLY_PREFIX + "second"]

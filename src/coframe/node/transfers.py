@@ -6,7 +6,13 @@ import time
 from collections.abc import Iterable
 
 from coframe.concurrency.tasks import start_task
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
+from coframe.concurrency.timing import (
+    FAILOVER_S,
+    FAILURE_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    REPORT_LIFETIME_S,
+    SLOW_NODE_EXPIRY_S,
+)
 from coframe.node.control import ControlClient
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
@@ -85,8 +91,10 @@ class UploadQueues:
         Its sites wait for it, although the node sends heartbeats and its other workers pass the sites' probes.
         """
         while True:
+            started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            now = time.monotonic()
+            if (now := time.monotonic()) - started_at > FAILOVER_S:
+                continue  # This process was paused: the reports are unread, and the peers have counted the node's loss.
             silences_s = {worker: now - at for (index, worker), (at, _) in self._counts.items() if index == node_index}
             is_stalled = any(REPORT_LIFETIME_S < silence_s < SLOW_NODE_EXPIRY_S for silence_s in silences_s.values())
             lost_workers = tuple(

@@ -163,7 +163,7 @@ class TransferMonitor:
                 self._collect_delays(),
                 count_payloads(),
                 self._has_failed,
-                is_active and view.is_stalled,
+                is_active and view.is_stalled and not view.is_past_failover,
                 self._run_id,
                 self._round_number,
                 is_volume_hung=is_volume_hung,

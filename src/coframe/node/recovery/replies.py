@@ -12,6 +12,7 @@ from coframe.node.recovery.log_state import REPLY_PREFIX
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message
 from coframe.protocol.pool_log import Epoch, RecoveryNeeds
 from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata.batching import FLUSH_TICK_S
 
 MAX_BATCH_REPLY_COUNT = 1000
 REWRITE_INTERVAL_S = 300.0  # A reply that changes no decision is stored only this often.
@@ -28,13 +29,16 @@ class WitnessReply(Message, frozen=True, omit_defaults=True):
 
 
 class ReplyRecorder:
-    """Group commit: all replies that arrive during one transaction share the next."""
+    """Group commit: the replies that arrive during a transaction, or during its first ``FLUSH_TICK_S``, share the next.
+
+    Between regions a transaction takes up to two round trips, for which finality would otherwise wait twice.
+    """
 
     def __init__(self, metadata: MetadataStore) -> None:
         self._metadata = metadata
         self._pending: dict[str, bytes] = {}
         self._open_batch: asyncio.Task[None] | None = None
-        self._write_lock = asyncio.Lock()
+        self._sent_batch: asyncio.Task[None] | None = None
         self._polls: dict[str, tuple[str, float]] = {}  # The epoch and the time of each member's last stored poll.
 
     async def record_reply(self, name: str, reply: WitnessReply, final_index: int) -> None:
@@ -53,11 +57,13 @@ class ReplyRecorder:
             self._polls[name] = reply.nonce, time.monotonic()
 
     async def _write_batch(self) -> None:
-        async with self._write_lock:
-            records, self._pending, self._open_batch = iter(self._pending.items()), {}, None
-            # A late copy can store an earlier reply. That is harmless: it is still true, and the witness reports again.
-            while batch := dict(islice(records, MAX_BATCH_REPLY_COUNT)):
-                await self._metadata.transact({}, batch)
+        if self._sent_batch is not None and not self._sent_batch.done():
+            await asyncio.wait([self._sent_batch], timeout=FLUSH_TICK_S)
+        records, self._pending = iter(self._pending.items()), {}
+        self._sent_batch, self._open_batch = self._open_batch, None
+        # A late copy can store an earlier reply. That is harmless: it is still true, and the witness reports again.
+        while batch := dict(islice(records, MAX_BATCH_REPLY_COUNT)):
+            await self._metadata.transact({}, batch)
 
 
 class ReplyTable:

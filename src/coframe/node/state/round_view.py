@@ -9,7 +9,7 @@ from contextlib import suppress
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.ticks import get_tick_delay
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, QUIET_AFTER_S, TICK_S
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.clock import get_unix_time_ms
@@ -87,6 +87,11 @@ class RoundView:
         return not self.is_stalled or time.monotonic() < self._slow_until
 
     @property
+    def is_past_failover(self) -> bool:
+        """Whether ``has_contact`` has been false for ``FAILOVER_S``, so that every site has left this node."""
+        return time.monotonic() - max(self._contact_at + CONTACT_TIMEOUT_S, self._slow_until) > FAILOVER_S
+
+    @property
     def is_quiet(self) -> bool:
         """Whether the state has been stable, and no deadline is near. A failure may then be noticed a little later."""
         if self.is_stalled or time.monotonic() - self._changed_at < QUIET_AFTER_S or self.state.phase == "closed":
@@ -131,7 +136,8 @@ class RoundView:
             try:
                 await run_until_first(self.refresh(), self._supervise_read(ping_majority))
             except UnavailableError:
-                self._failed_at, self._slow_until = time.monotonic(), -math.inf
+                self._failed_at = time.monotonic()
+                self._slow_until = min(self._slow_until, self._failed_at)
                 self.changes.notify()
             await asyncio.sleep(max(RETRY_DELAY_S, due_at - time.monotonic() if self.has_contact else 0))
 
@@ -139,7 +145,7 @@ class RoundView:
         """Extend the contact while a majority answers pings and no read has failed. Runs until it is cancelled.
 
         On a saturated disk, each fsync of etcd blocks reads for seconds. Sites that then left this node would send
-        their uploads again, to disks that are just as busy.
+        their uploads again, to disks that are just as busy. Once they have left, only a read restores the contact.
         """
         while True:
             await asyncio.sleep(PING_INTERVAL_S)
@@ -147,7 +153,7 @@ class RoundView:
             with suppress(TimeoutError):
                 # Not wait_for: in Python 3.11 it drops a cancellation that coincides with the result.
                 async with asyncio.timeout(PING_TIMEOUT_S):
-                    is_slow = self._failed_at < self._contact_at and await ping_majority()
+                    is_slow = self._failed_at < self._contact_at and not self.is_past_failover and await ping_majority()
                 if is_slow:
                     self._slow_until = min(started_at + CONTACT_TIMEOUT_S, self._contact_at + MAX_STALL_S)
             if not self.has_contact:
