@@ -16,11 +16,13 @@ import shutil
 import sys
 import tempfile
 import tomllib
+from collections import defaultdict
 from pathlib import Path
 
 import tomli_w
 
 from benchmarks.rounds.region_roofline import compute_roofline
+from coframe.node.api.request_waits import IntervalUnion
 from coframe.testbed.network.controller import EmulatedNetwork
 from coframe.testbed.workload import load_workload
 from tests.release.previous_release import build_release
@@ -33,6 +35,7 @@ ROUND_FIELDS = (
     *("coordinator_cpu_s", "cross_region_bytes"),
 )
 EVENTS = ("blob_peer_slow", "blob_peer_unreachable", "node_lagging", "etcd_leader_paused", "etcd_status")
+SUBMISSION_PATTERN = re.compile(r"/v1/rounds/(\d+)/(commitment|payload|answers)")
 
 
 async def run_current_release(workload_path: Path, options: list[str]) -> None:
@@ -78,6 +81,15 @@ async def run_previous_release(workload_path: Path, options: list[str]) -> list[
     return [later - earlier for earlier, later in itertools.pairwise(totals)]
 
 
+def measure_submission_s(history_path: Path, round_number: int) -> float:
+    """Return the longest time for which one site had a request of its submission in progress."""
+    intervals: defaultdict[str, IntervalUnion] = defaultdict(IntervalUnion)
+    for event in map(json.loads, history_path.read_text().splitlines()):
+        if (match := SUBMISSION_PATTERN.match(event.get("target", ""))) and int(match[1]) == round_number:
+            intervals[event["client"]].add_interval(event["started_s"], event["time_s"])
+    return round(max(item.total_s for item in intervals.values()), 3)
+
+
 def measure_run(name: str, release: str, directory: Path, arguments: argparse.Namespace) -> None:
     text = (Path(name) if name.endswith(".toml") else WORKLOAD_DIRECTORY / f"{name}.toml").read_text()
     for key, value in (item.split("=", 1) for item in arguments.set):
@@ -103,6 +115,7 @@ def measure_run(name: str, release: str, directory: Path, arguments: argparse.Na
     for index, item in enumerate(summary["rounds"]):
         item |= {"cross_region_bytes": byte_counts[index]} if byte_counts else {}
         figures = {field: item[field] for field in ROUND_FIELDS}
+        figures["submission_s"] = measure_submission_s(directory / "run" / "history.jsonl", item["round"])
         print(json.dumps({"workload": name, "release": release} | figures | common), flush=True)
 
 

@@ -216,11 +216,12 @@ def test_keyed_checksum_is_linear_and_detects_errors_that_cancel_modulo_32_bits(
     parts = [create_sum(generate_values(seed, 1000)) for seed in (1, 2)]
     exports, total = [part.export_stripe(stripe) for part in parts], PartialSum(COUNT)
     total.add_exports(exports)
+    assert parts[0].export_stripe(stripe, exports=exports[1:]) == total.export_stripe(stripe)
     expected = sum(part.compute_keyed_checksum(key) for part in parts) % 2**64
     assert total.compute_keyed_checksum(key) == total.compute_export_checksum(exports, key) == expected
     assert total.compute_keyed_checksum(bytes([1] * 32)) != expected
     for indices in ([0], [0, 1], [0, 256], [0, 1, 256, 257], [COUNT - 1]):
         damaged = PartialSum(COUNT)
-        damaged.copy_from(total)
+        damaged.add_exports(exports)
         damaged.get_sums(stripe)[indices] ^= np.int32(-(2**31))
         assert damaged.compute_keyed_checksum(key) != expected

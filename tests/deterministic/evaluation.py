@@ -49,9 +49,6 @@ class SimulatedSum:
     def clear(self) -> None:
         self.values.fill(0)
 
-    def copy_from(self, other: "SimulatedSum") -> None:
-        self.values[:] = other.values
-
     def add_exports(self, exports: Sequence[bytes]) -> None:
         self.values += sum(np.frombuffer(export, np.int32) for export in exports)
 
@@ -65,8 +62,9 @@ class SimulatedSum:
         """The error keeps the checksum, as a node can that knows its key."""
         self.values += np.resize([1, -1], WEIGHT_COUNT)
 
-    def export_stripe(self, stripe: Stripe) -> bytes:
-        return self.values[stripe.start : stripe.end].tobytes()
+    def export_stripe(self, stripe: Stripe, *others: "SimulatedSum", exports: Sequence[bytes] = ()) -> bytes:
+        values = sum((other.values for other in others), self.values)[stripe.start : stripe.end]
+        return sum((np.frombuffer(export, np.int32) for export in exports), values).tobytes()
 
 
 class SimulatedContext:

@@ -2,16 +2,19 @@
 
 import asyncio
 import math
+from collections import Counter
 from itertools import count
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.rounds import sum_transfer
+from coframe.node.rounds import accumulator, sum_transfer
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
 from coframe.protocol.encoding import FORMAT_VERSION
+from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
+from tests.deterministic.loop import PROCESS
 from tests.deterministic.mutations import Edit, compile_edits
 from tests.deterministic.scenario import Behavior, Fault, Scenario
 from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
@@ -57,6 +60,26 @@ def test_standby_imports_the_sum_instead_of_reading_the_payloads(regions, verdic
     times = get_first_times(world)
     assert times["sum_imported"] < times["state_ended"] < times["fault_started"] + OUTAGE_S
     assert added_count <= len(BEHAVIORS) - MIN_NEW_DELTA_COUNT
+
+
+@pytest.mark.parametrize("verdict_count", [40, len(BEHAVIORS)])
+def test_takeover_of_a_large_model_copies_no_sum_and_does_not_deadlock(monkeypatch, verdict_count):
+    """Each job takes a node's whole working memory. A holder that waited for another job would never end."""
+    sum_counts, create_partial_sum = Counter(), SimulatedContext.create_partial_sum
+
+    def count_sum(context, recycled=None):
+        sum_counts[PROCESS.get().name] += 1
+        return create_partial_sum(context, recycled)
+
+    monkeypatch.setattr(SimulatedContext, "create_partial_sum", count_sum)
+    monkeypatch.setattr(accumulator, "MAX_WORKING_BYTES", 1)
+    world = World(0, 5)
+    report, violation, _ = run_takeover(world, "aabbc", verdict_count)
+    assert violation is None
+    assert sum(submission.is_accepted for submission in report.submissions) == HONEST_COUNT
+    times = get_first_times(world)
+    assert times["sum_imported"] < times["state_ended"] < times["fault_started"] + OUTAGE_S
+    assert [sum_counts[f"node{index}/core"] for index in (2, 3, 4)] == [1, 1, 1]  # The first round has no fills.
 
 
 def test_standby_imports_the_sum_if_most_verdicts_arrive_just_before_the_loss():

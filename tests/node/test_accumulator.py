@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, Accumulator, SumThreads
+from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, MAX_WORKING_BYTES, Accumulator, SumThreads
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.gate_config import Measurements
@@ -131,6 +131,29 @@ async def test_a_gated_delta_is_removed_once_it_is_refused(share, scope, expecte
     assert stages.added_count == expected_count
 
 
+async def test_an_export_has_exactly_its_share_and_asks_for_the_other_deltas_again():
+    stages, counts_at_change = await create_gated_stages(), []
+    stages.accumulator.on_share_changed = lambda: counts_at_change.append(stages.added_count)
+    exports = [asyncio.sleep(0, b"peer")]
+    result = await stages.accumulator.export_share([], exports, lambda items: (stages.added_count, items))
+    assert (result, counts_at_change) == ((0, [b"peer"]), [0])
+    await stages.accumulator.adjust_sum(SHARE, {"site"})
+    assert stages.added_count == 1
+
+
+async def test_an_addition_waits_for_the_memory_of_an_evaluation():
+    stages = Stages()
+    stages.may_read.set()
+    stages.may_add.set()
+    async with stages.accumulator.reserve_memory(MAX_WORKING_BYTES):
+        adjustment = asyncio.create_task(stages.accumulator.adjust_sum(SHARE, {"site"}))
+        await stages.is_reading.wait()
+        await asyncio.sleep(0)
+        assert stages.accumulator.is_idle and not stages.added_count
+    await adjustment
+    assert stages.added_count == 1
+
+
 async def test_a_sum_with_an_outvoted_weight_is_rebuilt():
     stages = await create_gated_stages()
     share = [replace(SHARE[0], verdict=Verdict(None, Measurements(0, 0, 0, 0, weight=2)))]
@@ -147,7 +170,7 @@ async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():
     assert stages.added_count == 0
 
 
-@pytest.mark.parametrize(("parameter_count", "expected_count"), [(20_000_000, 8), (300_000_000, 2), (10**10, 1)])
+@pytest.mark.parametrize(("parameter_count", "expected_count"), [(20_000_000, 8), (300_000_000, 1), (10**10, 1)])
 def test_memory_limits_the_evaluations_of_a_large_model(parameter_count, expected_count):
     partial_sum = SimpleNamespace(parameter_count=parameter_count)
     assert Accumulator(None, partial_sum, None, SumThreads(8, 8), lambda: True).evaluation_count == expected_count

@@ -11,6 +11,7 @@ import pytest
 from coframe.aggregation import _native
 from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, Stripe
 from coframe.aggregation.shares import FillTerm
+from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Slot, list_submissions
@@ -48,7 +49,7 @@ class Region:
         self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None, lambda _: None)
         checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=region_count)
         roster = Roster(dict.fromkeys(self.sites, "0" * 64))
-        self.nodes = [FillSum(context, self, roster, index, checkers) for index in node_indices]
+        self.nodes = [FillSum(context, self, roster, index, checkers, MemoryBudget(1 << 30)) for index in node_indices]
 
     async def get(self, blob):
         if blob.kind is BlobKind.SUBMISSION:

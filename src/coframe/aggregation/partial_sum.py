@@ -93,9 +93,6 @@ class PartialSum:
     def clear(self) -> None:
         self._sums.fill(0)
 
-    def copy_from(self, other: "PartialSum") -> None:
-        np.copyto(self._sums, other._sums)
-
     def add_exports(self, exports: Sequence[Bytes]) -> None:
         """``exports`` are of the whole range of weights. No other addition may be running."""
         for part, sums in self._unpack_exports(exports):
@@ -130,13 +127,16 @@ class PartialSum:
         """Return a view of whole blocks. No addition may be running."""
         return self._sums[stripe.start : stripe.start + get_block_count(stripe.end - stripe.start) * BLOCK_LENGTH]
 
-    def export_stripe(self, stripe: Stripe, *others: "PartialSum") -> memoryview:
-        """Return the total of ``stripe`` in this sum and ``others``, each block in as few bytes as its values need."""
-        size = _EXPORT_HEADER.size
+    def export_stripe(self, stripe: Stripe, *others: "PartialSum", exports: Sequence[Bytes] = ()) -> memoryview:
+        """Return the total of ``stripe`` in this sum, ``others`` and ``exports``, each block in the fewest bytes."""
+        size, parts = _EXPORT_HEADER.size, stripe.split_parts()
+        packed = [split_export(stripe, export, parts) for export in exports]
         output = allocate_buffer(size + get_block_count(stripe.end - stripe.start) + self.get_sums(stripe).nbytes)
         output[:size] = _encode_export_header(stripe)
-        for part in stripe.split_parts():
-            size += _native.pack_sums(sum((item.get_sums(part) for item in others), self.get_sums(part)), output[size:])
+        for index, part in enumerate(parts):
+            terms = [item.get_sums(part) for item in others]
+            terms += [add_packed_sums(part, [item[index] for item in packed])] if packed else []
+            size += _native.pack_sums(sum(terms, self.get_sums(part)), output[size:])
         return output[:size]
 
 

@@ -9,12 +9,13 @@ import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
 from coframe.aggregation.context import DecodingCache, RoundContext
 from coframe.aggregation.partial_sum import PartialSum
+from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.node.state.ledger import Slot
@@ -28,9 +29,11 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 PREFETCH_BYTES = 96 << 20  # Payloads that are fetched while the threads are busy.
 MAX_PREFETCH_COUNT = 16
-# With a large model, memory limits the number of jobs before the cores do. An evaluation holds 3 bytes for each weight:
-# the codes and the packed predictor. An addition holds the codes.
-MAX_EVALUATION_BYTES, MAX_ADDITION_BYTES = 2 << 30, 640 << 20
+# With a large model, memory limits the number of jobs before the cores do. This is for all jobs of a node together,
+# beside the base weights, the sum and the fills.
+MAX_WORKING_BYTES = 1280 << 20
+# For each weight. An evaluation holds the codes and the packed predictor, and an addition the codes.
+EVALUATION_BYTES_PER_WEIGHT, ADDITION_BYTES_PER_WEIGHT, DENSE_BYTES_PER_WEIGHT = 3, 1, 4
 # Evaluations yield to uploads, with a quarter of their share of a busy core. With less, a preempted thread that holds
 # the GIL would stall the event loop for longer.
 EVALUATOR_NICENESS = 6
@@ -45,7 +48,8 @@ def count_prefetched_payloads(payload_size: int) -> int:
 
 
 def limit_addition_count(count: int, parameter_count: int) -> int:
-    return max(1, min(count, MAX_ADDITION_BYTES // parameter_count))
+    """The deltas and the fills each get half of the memory, since a waiting addition holds its payload."""
+    return max(1, min(count, MAX_WORKING_BYTES // (2 * ADDITION_BYTES_PER_WEIGHT * parameter_count)))
 
 
 def _list_contributions(submissions: Sequence[Submission]) -> dict[str, tuple[Commitment, Measurements]]:
@@ -76,6 +80,7 @@ class SumThreads:
         self.adder_count = max(evaluator_count, min(2 * evaluator_count, core_count))
         self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator", _lower_thread_priority)
         self.adders = ThreadPoolExecutor(self.adder_count, "adder")
+        self.memory = MemoryBudget(MAX_WORKING_BYTES)
 
 
 class Accumulator:
@@ -91,10 +96,10 @@ class Accumulator:
         self.context = context
         self.partial_sum = partial_sum
         self.threads = threads
-        self.evaluation_count = max(
-            1, min(threads.evaluator_count, MAX_EVALUATION_BYTES // (3 * partial_sum.parameter_count))
-        )  # At one time.
+        affordable_count = MAX_WORKING_BYTES // (EVALUATION_BYTES_PER_WEIGHT * partial_sum.parameter_count)
+        self.evaluation_count = max(1, min(threads.evaluator_count, affordable_count))  # At one time.
         self.clear_count = 0
+        self.on_share_changed: Callable[[], None] = lambda: None  # The sum no longer reflects the verdicts so far.
         # From the sites whose deltas the sum lacks. It may return a checked sum, which spares reading their payloads.
         self.fetch_sum: Callable[[Set[str]], Awaitable[ImportedSum | None]] = lambda _: asyncio.sleep(0)
         self._blobs = blobs
@@ -113,6 +118,9 @@ class Accumulator:
     @property
     def is_idle(self) -> bool:
         return not self._running
+
+    def reserve_memory(self, bytes_per_weight: int) -> AbstractAsyncContextManager[None]:
+        return self.threads.memory.reserve_bytes(bytes_per_weight * self.partial_sum.parameter_count)
 
     def release_sum(self) -> PartialSum | None:
         """Refuse all later work. Return the sum for reuse, unless a thread still has it."""
@@ -247,13 +255,22 @@ class Accumulator:
             result = await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
             return result, {site: measurements for site, (_, measurements) in self._contributions.items()}
 
-    async def create_copy(self) -> "Accumulator":
-        partial_sum = await asyncio.to_thread(self.context.create_partial_sum)
-        copy = Accumulator(self.context, partial_sum, self._blobs, self.threads, self._is_cross_checked)
-        async with self._lock, self._pause_additions():
-            await self._run_in_thread(self.threads.adders, partial(partial_sum.copy_from, self.partial_sum))
-            copy._contributions = dict(self._contributions)
-        return copy
+    async def export_share(
+        self, share: Sequence[Submission], exports: Sequence[Awaitable[Bytes]], export: Callable[[list[Bytes]], T]
+    ) -> T:
+        """Run ``export`` on the results of ``exports``, while the sum holds exactly ``share``.
+
+        It changes the sum itself, since a copy would exceed a node's memory with a large model.
+        """
+        async with self._lock:
+            try:
+                async with self._pause_additions():
+                    await self._adjust_sum(share, set(self._contributions))
+                    results = [await item for item in exports]
+                    async with self.reserve_memory(DENSE_BYTES_PER_WEIGHT):
+                        return await self._run_in_thread(self.threads.adders, partial(export, results))
+            finally:
+                self.on_share_changed()
 
     @asynccontextmanager
     async def _pause_additions(self) -> AsyncIterator[None]:
@@ -330,7 +347,7 @@ class Accumulator:
         thread_count = max(1, self.threads.core_count // self._addition_count)
         add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign, thread_count)
         try:
-            async with self._additions:
+            async with self._additions, self.reserve_memory(ADDITION_BYTES_PER_WEIGHT):
                 await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)
         except IntegrityError:
             self._is_damaged = True

@@ -94,6 +94,7 @@ class RoundFollower:
         self._notify = notify
         core_count = count_node_cores(runtime.settings, count_available_cores())
         self._threads = SumThreads(runtime.settings.evaluator_thread_count, core_count)
+        self.memory = self._threads.memory
         self._loader = ContextLoader(runtime.blobs.get, self._create_context)
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
@@ -238,7 +239,7 @@ class RoundFollower:
         table.listeners.append(record_slot)
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
-        fills = FillSum(context, self._blobs, roster, self._peers.node_index, self.checkers)
+        fills = FillSum(context, self._blobs, roster, self._peers.node_index, self.checkers, self.memory)
         transfer = SumTransfer(self._keys, self._control, self._peers, self.checkers, table, accumulator)
         return ActiveRound(
             record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills, transfer

@@ -20,7 +20,7 @@ from coframe.aggregation.context import DecodingCache
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.tasks import Notifier, run_until_first, start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
-from coframe.node.rounds.accumulator import Accumulator, count_prefetched_payloads
+from coframe.node.rounds.accumulator import EVALUATION_BYTES_PER_WEIGHT, Accumulator, count_prefetched_payloads
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.cross_check import RETRY_DELAY_S, CrossCheck
 from coframe.node.rounds.peers import Peers
@@ -259,7 +259,7 @@ class Evaluator:
         commitment, cache = self._table.slots[participant].commitment.message, DecodingCache()
         try:
             payload = await self._blobs.get(commitment.payload)
-            async with self._threads:
+            async with self._threads, self._accumulator.reserve_memory(EVALUATION_BYTES_PER_WEIGHT):
                 await self._accumulator.wait_for_additions()
                 if not self._table.slots[participant].is_answered and self._is_needed(participant):
                     verdict = await self._accumulator.evaluate_gates(
@@ -279,7 +279,7 @@ class Evaluator:
         started_at, (payload, cache) = time.monotonic(), self._retained.pop(participant, (None, None))
         payload, answers = await self._read_blobs(self._table.slots[participant], payload)
         read_s = time.monotonic() - started_at
-        async with self._threads:
+        async with self._threads, self._accumulator.reserve_memory(EVALUATION_BYTES_PER_WEIGHT):
             if self._cross_check.is_disputed(participant):  # On changed inputs, the repetition would differ again.
                 await asyncio.to_thread(self._accumulator.context.verify_verdict_inputs)
             if participant not in self._gate_verdicts:
@@ -308,7 +308,8 @@ class Evaluator:
         started_at = time.monotonic()
         try:
             payload, answers = await self._read_blobs(slot)
-            verdict = await self._accumulator.evaluate_slot(slot, payload, answers, 1, None, is_summed=False)
+            async with self._accumulator.reserve_memory(EVALUATION_BYTES_PER_WEIGHT):
+                verdict = await self._accumulator.evaluate_slot(slot, payload, answers, 1, None, is_summed=False)
         except Exception as error:
             logger.warning("self_test_failed", error=repr(error))
         else:

@@ -11,10 +11,11 @@ import structlog
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum
 from coframe.aggregation.shares import FillTerm
+from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, map_concurrently
 from coframe.concurrency.timing import FAILOVER_S, REPORT_LIFETIME_S
-from coframe.node.rounds.accumulator import limit_addition_count
+from coframe.node.rounds.accumulator import ADDITION_BYTES_PER_WEIGHT, limit_addition_count
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import list_submissions
@@ -50,8 +51,15 @@ class Fills(NamedTuple):
 
 class FillSum:
     def __init__(
-        self, context: RoundContext, blobs: BlobStore, roster: Roster, node_index: int, checkers: CheckerSelection
+        self,
+        context: RoundContext,
+        blobs: BlobStore,
+        roster: Roster,
+        node_index: int,
+        checkers: CheckerSelection,
+        memory: MemoryBudget,
     ) -> None:
+        self._memory = memory
         self._context, self._blobs, self._node_index, self._checkers = context, blobs, node_index, checkers
         self._shares = context.record.get_history().shares
         self._removed_sites = self._shares.list_removed_sites(roster) if self._shares else []
@@ -146,11 +154,14 @@ class FillSum:
             add = partial(
                 self._context.add_fill_term, FillTerm(term.blob, term.factor), content, thread_count=thread_count
             )
-            checksum = await asyncio.to_thread(add, fills if term.is_added else None)
-            if not term.is_in_checksum:
-                return 0
-            if term.is_added and self._checkers.region_count == 1 and checksum != await asyncio.to_thread(add, None):
-                raise IntegrityError(f"two additions of the blob {term.blob.digest} differ; test this machine's memory")
+            async with self._memory.reserve_bytes(ADDITION_BYTES_PER_WEIGHT * fills.parameter_count):
+                checksum = await asyncio.to_thread(add, fills if term.is_added else None)
+                if not term.is_in_checksum:
+                    return 0
+                is_repeated = term.is_added and self._checkers.region_count == 1
+                if is_repeated and checksum != await asyncio.to_thread(add, None):
+                    message = f"two additions of the blob {term.blob.digest} differ; test this machine's memory"
+                    raise IntegrityError(message)
             return checksum if term.factor > 0 else -checksum
 
         checksums = await map_concurrently(add_term, changes, concurrency)

@@ -5,7 +5,7 @@ The node takes stripes from the other nodes of its region, and nothing from anot
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -39,6 +39,7 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 RESULT_PATH = "/result"
+RESULT_BYTES_PER_WEIGHT = 10  # The new weights, those of a halved update, and a packed network.
 
 T = TypeVar("T")
 logger = structlog.get_logger()
@@ -177,28 +178,31 @@ class ResultBuilder:
         active, accepted = sealed.active, sealed.accepted
         context = active.accumulator.context
         update, checksums = await times.measure_stage("reduction_s", self._reducer.compute_update(active, plan))
-        output = np.frombuffer(allocate_buffer(context.base_weights.nbytes), np.int32)
-        try:
-            applied = await times.measure_stage(
-                "apply_s", asyncio.to_thread(context.apply_revision, update, checksums, accepted, output)
-            )
-        except IntegrityError:
-            # Some node's sum has a torn or repeated addition. Every node of the plan gets here, and rebuilds its sum.
-            await asyncio.gather(active.accumulator.clear_sum(), active.fills.clear_sum())
-            raise
-        # The blobs are stored while the weights are validated. Any that the report does not name are collected.
-        with self._reducer.handle_local_failure():
-            finished, blobs = await asyncio.gather(
-                times.measure_stage("validation_s", asyncio.to_thread(context.validate_revision, applied, accepted)),
-                times.measure_stage("storage_s", store.store_revision(update, output)),
-            )
-            if not finished.is_new_best:  # A halving needs the memory of the fills. A later plan adds them again.
-                await active.fills.clear_sum()
-            final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
-                context.halve_update, update, finished, accepted
-            )
-        if final_update is not update:
-            blobs = await store.store_revision(final_update, weights)
+        await active.fills.clear_sum()  # The new weights take its memory. A later plan adds the fills again.
+        async with AsyncExitStack() as reservation:
+            await reservation.enter_async_context(active.accumulator.reserve_memory(RESULT_BYTES_PER_WEIGHT))
+            output = np.frombuffer(allocate_buffer(context.base_weights.nbytes), np.int32)
+            try:
+                applied = await times.measure_stage(
+                    "apply_s", asyncio.to_thread(context.apply_revision, update, checksums, accepted, output)
+                )
+            except IntegrityError:
+                # Some node's sum has a torn or repeated addition. Every node of the plan gets here, and rebuilds it.
+                await reservation.aclose()  # The holder of the sum's lock may be waiting for memory.
+                await active.accumulator.clear_sum()
+                raise
+            # The blobs are stored while the weights are validated. Any that the report does not name are collected.
+            with self._reducer.handle_local_failure():
+                validation = asyncio.to_thread(context.validate_revision, applied, accepted)
+                finished, blobs = await asyncio.gather(
+                    times.measure_stage("validation_s", validation),
+                    times.measure_stage("storage_s", store.store_revision(update, output)),
+                )
+                final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
+                    context.halve_update, update, finished, accepted
+                )
+            if final_update is not update:
+                blobs = await store.store_revision(final_update, weights)
         logger.info("revision_stored", round=plan.round_number)
         reach_crash_point(CrashPoint.AFTER_REVISION_STORED)
         rules = get_round_format(active.record.version).records

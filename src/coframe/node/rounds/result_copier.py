@@ -53,10 +53,6 @@ class ResultCopier:
     async def _copy_revision(self, copy: CopyRequest) -> BlobRef | None:
         if (revision := copy.revision) is None or revision.update is None:
             return None
-        if (active := self._follower.active) is not None and active.record.base_weights == copy.base_weights:
-            base_weights = active.accumulator.context.base_weights
-        else:
-            base_weights = np.frombuffer(await self._blobs.get(copy.base_weights), "<i4")
         update = await self._blobs.read_blob(revision.update)
         store_blob = partial(self._blobs.put_local, BlobKind.REVISION, revision.round_number)
         is_snapshot = will_be_snapshot(
@@ -64,12 +60,17 @@ class ResultCopier:
         )
 
         async def store_weights() -> BlobRef:
-            weights = np.frombuffer(allocate_buffer(base_weights.nbytes), np.int32)
-            codec = get_round_format(revision.version).combining.update_codec
-            await asyncio.to_thread(codec.apply_update, base_weights, update, weights)
-            if is_fault_injected(InjectedFault.WRONG_SUM):
-                weights[0] ^= 1
-            return await store_blob(weights.data.cast("B"), not is_snapshot)
+            async with self._follower.memory.reserve_bytes(2 * copy.base_weights.size):
+                if (active := self._follower.active) is not None and active.record.base_weights == copy.base_weights:
+                    base_weights = active.accumulator.context.base_weights
+                else:
+                    base_weights = np.frombuffer(await self._blobs.get(copy.base_weights), "<i4")
+                weights = np.frombuffer(allocate_buffer(base_weights.nbytes), np.int32)
+                codec = get_round_format(revision.version).combining.update_codec
+                await asyncio.to_thread(codec.apply_update, base_weights, update, weights)
+                if is_fault_injected(InjectedFault.WRONG_SUM):
+                    weights[0] ^= 1
+                return await store_blob(weights.data.cast("B"), not is_snapshot)
 
         weights, _ = await asyncio.gather(store_weights(), store_blob(update))
         return weights

@@ -28,6 +28,7 @@ class ShareKeeper:
         self._unchecked: dict[str, None] = {}  # Verified verdicts that the sum may not reflect, oldest first.
         self._changes = Notifier()
         table.verdict_listeners.append(self._observe_verdict)
+        accumulator.on_share_changed = self._recheck_verdicts
 
     def _observe_verdict(self, slot: Slot) -> None:
         self._unchecked[slot.participant] = None

@@ -19,7 +19,7 @@ from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.node.http_buffers import receive_buffer
 from coframe.node.keys.node_keys import NodeKeys
-from coframe.node.rounds.accumulator import Accumulator, ImportedSum
+from coframe.node.rounds.accumulator import DENSE_BYTES_PER_WEIGHT, Accumulator, ImportedSum
 from coframe.node.rounds.checking_regions import CheckerSelection, select_evaluator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
@@ -88,9 +88,10 @@ class SumTransfer:
         return self._keys.signer.sign_message(message)
 
     async def export_sum(self, request: ExportRequest) -> Bytes:
-        """The requests for all parts share one export."""
+        """The requests for all parts share one export, which is kept for ``FAILOVER_S``."""
         key = encode_message([request.deltas, request.node_indices])
         export = memoryview(await self._exports.get_result(key, partial(self._compute_export, request)))
+        asyncio.get_running_loop().call_later(FAILOVER_S, self._exports.discard_results, key.__eq__)
         part_size = -(-len(export) // request.part_count)
         return export[request.part_index * part_size :][:part_size]
 
@@ -101,17 +102,15 @@ class SumTransfer:
             shares[select_evaluator(self._table.slots[submission.participant], request.node_indices)].append(submission)
         share = shares.pop(self._peers.node_index, [])
         tasks = [start_task(self._fetch_export(submissions, (index,))) for index, submissions in shares.items()]
-        await (copy := await self._accumulator.create_copy()).complete_sum(share)
-        exports = [await task for task in tasks]
 
-        def export_sum() -> Bytes:
-            if exports:
-                copy.partial_sum.add_exports(exports)
+        def export_sum(exports: Sequence[Bytes]) -> Bytes:
+            error_sums = []
             if is_fault_injected(InjectedFault.WRONG_SUM):
-                copy.partial_sum.inject_error()
-            return copy.partial_sum.export_stripe(self._stripe)
+                error_sums.append(self._accumulator.context.create_partial_sum())
+                error_sums[0].inject_error()
+            return self._accumulator.partial_sum.export_stripe(self._stripe, *error_sums, exports=exports)
 
-        return await asyncio.to_thread(export_sum)
+        return await self._accumulator.export_share(share, tasks, export_sum)
 
     async def _fetch_export(
         self, submissions: Sequence[Submission], node_indices: tuple[int, ...], part_count: int = 1
@@ -127,7 +126,10 @@ class SumTransfer:
 
         async def receive_export() -> Bytes:
             await run_tasks(map(receive_part, range(part_count)))
-            return parts[0] if part_count == 1 else b"".join(parts)
+            if part_count == 1:
+                return parts[0]
+            async with self._accumulator.reserve_memory(DENSE_BYTES_PER_WEIGHT):
+                return await asyncio.to_thread(b"".join, parts)
 
         return await run_until_first(receive_export(), *map(self._peers.wait_for_loss, node_indices))
 
