@@ -22,7 +22,7 @@ from pathlib import Path
 import tomli_w
 
 from benchmarks.rounds.region_roofline import compute_roofline
-from coframe.node.api.request_waits import IntervalUnion
+from coframe.concurrency.intervals import IntervalUnion
 from coframe.testbed.network.controller import EmulatedNetwork
 from coframe.testbed.workload import load_workload
 from tests.release.previous_release import build_release
