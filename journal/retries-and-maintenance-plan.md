@@ -15,7 +15,7 @@ They now serve the client's failover, the witness's two loops, the poll of the n
 | The archiver's and the rounds' delays | They are multiples of the failed work's duration, and nothing sleeps. |
 | Waits for a majority, a peer's silence or a lag | They count ticks, so that a pause of the process is not blamed on a peer. |
 
-`node/`, `site/` and `admin/` are not converted.
+`node/`, `site/` and `admin/` [were converted later](one-mechanism.md#retries-and-timeouts).
 
 ## Maintenance
 
