@@ -12,12 +12,14 @@ from itertools import count
 import pytest
 
 from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import UnavailableError
 from coframe.site.declaration import load_settings
 from coframe.site.evidence import load_evidence
 from tests.logs.writers import write_random_logs
 from tests.release.durable_steps import kill_at_step
 from tests.release.previous_release import run_release
 from tests.release.stored_pool import RELEASES, move_to_free_ports
+from tests.release.test_stored_backups import follow_upgrade_advice
 from tests.release.test_stored_sites import STORE_SITE_PROGRAM, start_site
 from tests.release.upgraded_pool import UpgradedPool
 
@@ -59,7 +61,10 @@ async def test_killed_upgrade_of_a_pool_continues_the_chain(pool, first_step, tm
             resumed = UpgradedPool(directory, archive, stack)
             await resumed.upgrade_site()
             async with resumed.run_node():
-                await resumed.upgrade_format()
+                try:
+                    await resumed.upgrade_format()
+                except UnavailableError as error:  # The restarted pool waits for a site that needs the root.
+                    await follow_upgrade_advice(resumed, error)
                 head = await resumed.publish_round(3)
                 assert (head.number, head.base_revision, head.version) == (3, 2, FORMAT_VERSION), step
                 hashes = await resumed.run_replay("-c", resumed.admin_directory)

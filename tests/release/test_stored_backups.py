@@ -3,11 +3,12 @@
 import asyncio
 import re
 import shutil
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.local_cluster import LocalCluster
 from coframe.cli.pool import upgrade
 from coframe.cli.pool.upgrade_check import OutdatedPrograms
 from coframe.client.credentials import load_credentials
@@ -21,7 +22,7 @@ from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
 from tests.support.commands import invoke_command
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_for_log, wait_until
 
 
 @pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4"], indirect=True)
@@ -112,6 +113,22 @@ async def test_upgrade_that_interrupts_a_recovery_prints_the_root_that_the_site_
         await follow_upgrade_advice(pool, failure.value)
         head = await pool.publish_round(3)
         assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_upgrade_prints_the_root_if_the_nodes_have_restarted_since_its_creation(pool, monkeypatch):
+    await pool.finish_old_round()
+    await pool.upgrade_site()
+    async with pool.run_node():
+        await wait_for_log(LocalCluster(pool.directory / "pool"), 0, "witnesses_appointed")
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(upgrade, "_store_upgrade", Mock(side_effect=InterruptedError))
+            await pool.run_command("upgrade")
+    async with pool.run_node():
+        with pytest.raises(UnavailableError, match="read-only") as failure:
+            await pool.upgrade_format()
+        await follow_upgrade_advice(pool, failure.value)
+        assert (await pool.publish_round(3)).base_revision == 2
 
 
 @pytest.mark.parametrize("is_site_late", [False, True])

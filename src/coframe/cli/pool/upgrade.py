@@ -8,7 +8,7 @@ import click
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from coframe.admin.key_changes import create_first_root
+from coframe.admin.key_changes import create_first_root, fetch_key_status
 from coframe.admin.root_key import get_root_key_path
 from coframe.cli.client import fetch_revision, run_with_client, run_with_log
 from coframe.cli.output import print_json
@@ -31,20 +31,22 @@ def upgrade_pool(
 ) -> None:
     async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
-        return config, OutdatedPrograms() if config.version == FORMAT_VERSION else await find_outdated_programs(client)
+        try:
+            is_current = config.version == FORMAT_VERSION
+            return config, OutdatedPrograms() if is_current else await find_outdated_programs(client)
+        except UnavailableError as error:  # An interrupted run may have created the root.
+            raise _add_key_advice(error, await fetch_key_status(client), key_path) from error
 
+    key_path, keys = root_key_path or get_root_key_path(credentials), None
     previous, outdated = run_with_client(credentials, inspect_pool)
     is_refused = bool(outdated.nodes) and not is_forced
     is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
-    root_key_path, keys = root_key_path or get_root_key_path(credentials), None
     if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
-        keys = run_with_client(credentials, partial(create_first_root, root_key_path=root_key_path))
+        keys = run_with_client(credentials, partial(create_first_root, root_key_path=key_path))
     try:
         config = _store_upgrade(credentials) if is_changed else previous
     except UnavailableError as error:
-        # The shared key is replaced, and a recovery may await a site that cannot verify the nodes without the root.
-        advice = [*_describe_keys(keys, root_key_path), "Then repeat `coframe pool upgrade`."]
-        raise UnavailableError("\n".join([error.message, *advice]), error.reason) from error
+        raise _add_key_advice(error, keys, key_path) from error
     if previous.version == FORMAT_VERSION and not is_dry_run:  # An interrupted run may have stored no log.
         run_with_log(credentials, PoolClient.get_settings)
     if as_json:
@@ -57,7 +59,13 @@ def upgrade_pool(
             f"answer. Install release {RELEASE} on them and start them, or pass --force if they are stopped"
         )
     if not as_json:
-        click.echo("\n".join(_describe_result(previous, config, outdated) + _describe_keys(keys, root_key_path)))
+        click.echo("\n".join(_describe_result(previous, config, outdated) + _describe_keys(keys, key_path)))
+
+
+def _add_key_advice(error: UnavailableError, status: KeyStatus | None, root_key_path: Path) -> UnavailableError:
+    """Once the shared key is replaced, a recovery may await a site that cannot verify the nodes without the root."""
+    advice = [*_describe_keys(status, root_key_path), "Then repeat `coframe pool upgrade`."]
+    return UnavailableError("\n".join([error.message, *advice]), error.reason)
 
 
 def _describe_keys(status: KeyStatus | None, root_key_path: Path) -> list[str]:
