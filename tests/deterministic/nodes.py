@@ -189,6 +189,14 @@ class SimulatedPool:
             keys.adopt_keys(self.trust_root, private_keys)
             await asyncio.sleep(lag_s)
 
+    def shrink_key_set(self, node_count: int) -> None:
+        """Revoke the keys of the higher nodes, as `pool remove-node` does while they still serve."""
+        change = KeySetChange(node_count=node_count)
+        chain = build_next_chain(self.trust_root.chain, _get_private_keys("root"), change)
+        self.trust_root = self.trust_root.adopt_chain(chain)
+        for index, keys in enumerate(self.node_keys):
+            keys.adopt_keys(self.trust_root, self._private_keys[index] if index < node_count else None)
+
     def kill_worker(self, node_index: int, name: str) -> None:
         self.processes[node_index, name].kill()
         if listener := self.listeners[name].pop(node_index, None):

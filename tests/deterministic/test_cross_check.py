@@ -202,6 +202,18 @@ def test_keys_that_rotate_during_a_round_refuse_no_delta(seed):
     assert not list_named_nodes(trace)
 
 
+@pytest.mark.parametrize(
+    ("regions", "node_count"), [("abc", 1), ("aaa", 1), ("aabbc", 1), ("aabbc", 3), ("aaabbcc", 3)]
+)
+def test_round_ends_although_the_keys_of_removed_nodes_are_revoked_during_it(regions, node_count):
+    async def remove_nodes(pool: SimulatedPool) -> None:
+        await poll_until(lambda: count_by_node(pool.world.trace, "delta_evaluated").total() > 4, math.inf)
+        pool.shrink_key_set(node_count)
+
+    report, _, violation = run_regions(0, regions, training_s=10, run_task=remove_nodes)
+    require_right_round(report, violation)
+
+
 @pytest.mark.parametrize("signer_indices", [(), (0, 1)])
 @pytest.mark.parametrize("is_right", [False, True])
 def test_verdict_that_one_region_wrote_is_used_only_if_the_others_compute_it_too(signer_indices, is_right):

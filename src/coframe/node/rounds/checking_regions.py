@@ -118,7 +118,7 @@ class CheckerSelection:
         """In a pool of one region, return the fittest nodes. The slow ones join a node that would be alone."""
         if len(nodes := self.fittest_regions.get("", ())) != 1:
             return nodes
-        available = self._peers.get_available_nodes()
+        available = [index for index, item in self._peers.get_available_nodes().items() if item.has_certified_key]
         return tuple(
             sorted({*nodes, *(index for index in available if self._get_fitness(index, False) != Fitness.WRONG)})
         )
@@ -195,7 +195,7 @@ class CheckerSelection:
                 sum(health.get_round_trip_s(other, index) for other in available),
             )
             for index, heartbeat in available.items()
-            if heartbeat.has_certified_key or self.region_count == 1
+            if heartbeat.has_certified_key
         }
         ranked = rank_regions(candidates, mode([*filter(None, selections)] or [()]))
         self.fittest_regions = rank_regions(candidates)
