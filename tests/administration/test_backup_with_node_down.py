@@ -48,7 +48,7 @@ async def copier(replies, timeouts, tmp_path, monkeypatch):
     async with PoolClient(Credentials(identity, "admin", key)) as client:
         run_operation = client.connection.run_operation
 
-        async def run_with_failure_limit(operation):
+        async def run_with_failure_limit(*arguments):
             failure_numbers = count(1)
 
             def check_failure_count(_duration_s, failure, _errors):
@@ -57,7 +57,7 @@ async def copier(replies, timeouts, tmp_path, monkeypatch):
                     raise failure
 
             monkeypatch.setattr(client.connection, "_check_retry_timeout", check_failure_count)
-            return await run_operation(operation)
+            return await run_operation(*arguments)
 
         monkeypatch.setattr(client.connection, "run_operation", run_with_failure_limit)
         monkeypatch.setattr(client.connection.monitor, "detect_failure", AsyncMock(return_value=False))

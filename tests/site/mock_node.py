@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import socket
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -50,6 +51,7 @@ class MockNode:
         self.round_trip_s = 0.0  # Delays the probes by which a site measures its distance.
         self.reply_headers: dict[str, str] = {}
         self.corrupts_blobs = False
+        self.reply_damage: bytes | None = None  # A pattern. The digit that follows each match in a reply is changed.
         self.proxy_status: int | None = None  # Of an HTML page that replaces the reply to each PUT.
         self.revision_count_limit: int | None = None
         self.uploads: dict[int, bytearray] = defaultdict(bytearray)
@@ -155,7 +157,11 @@ class MockNode:
             header = request.headers["Authorization"]
             _, body_hash = verify_authorization(header, self.pool.key.public_key, request.method, request.raw_path)
             assert body_hash is None or body_hash == hash_bytes(await request.read())
-            return await handler(request)
+            response = await handler(request)
+            if self.reply_damage is not None and isinstance(response, web.Response) and response.body:
+                pattern = b"(" + self.reply_damage + b")(.)"
+                response.body = re.sub(pattern, lambda match: match[1] + b"%d" % (match[2] == b"0"), response.body)
+            return response
         except RefusalError as error:
             return build_reply(Refusal(error.reason, error.message), 409)
 

@@ -5,7 +5,7 @@ import random
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, UnsetType
 
@@ -318,16 +318,16 @@ class _BlobCopier:
 
 
 async def _fetch_backup_state(client: PoolClient) -> Signed[BackupState]:
-    signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
-    await client.verify_signatures(signed)
-    return signed
+    return await client.request_signed("GET", BACKUP_STATE_PATH, Signed[BackupState], lambda signed: [signed])
 
 
 async def _fetch_log(client: PoolClient) -> LogSegment:
-    update = await client.request("POST", LOG_SYNC_PATH, LogUpdate, WitnessReport(None, None))
+    def list_signed(update: LogUpdate) -> list[Signed[Any]]:
+        return [] if update.segment is None else [update.segment.head]
+
+    update = await client.request_signed("POST", LOG_SYNC_PATH, LogUpdate, list_signed, WitnessReport(None, None))
     if update.segment is None:
         raise UnavailableError("the pool's nodes restarted during the backup, so any earlier backup is unchanged")
-    await client.verify_signatures(update.segment.head)
     check_segment(update.segment, client.credentials.identity.pool_id)
     return update.segment
 

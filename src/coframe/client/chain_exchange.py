@@ -16,6 +16,11 @@ from coframe.protocol.trust import TRUST_PATH, TrustChain
 CHAIN_REPLY_TYPE: Any = TrustChain | None
 
 
+class NodeSignatureError(IntegrityError):
+    def __init__(self, cause: RefusalError) -> None:
+        super().__init__(f"a node's reply is not signed by the pool: {cause.message}")
+
+
 def _find_node_signature(reply: object) -> Signed[Any] | None:
     """One process signs a whole reply, and the items of a list are alike, so the first signature stands for all."""
     if isinstance(reply, Signed):
@@ -36,7 +41,7 @@ async def exchange_chains(attempt: Attempt, store: TrustStore, reply: object) ->
         except UnavailableError:
             raise
         except RefusalError as error:
-            raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
+            raise NodeSignatureError(error) from error
         if node_version > store.trust_root.trust_version:  # Another worker of the node has sent the chain.
             raise UnavailableError(f"the node signed with trust chain {node_version}, but sent an older one")
     elif node_version < store.trust_root.trust_version:
@@ -53,4 +58,4 @@ def verify_node_signature(store: TrustStore, signed: Signed[Any]) -> None:
     except RefusalError as error:
         if signed.trust_version is not UNSET and signed.trust_version < store.trust_root.trust_version:
             raise UnavailableError(f"the node has an outdated key: {error.message}") from error
-        raise IntegrityError(f"a node's reply is not signed by the pool: {error.message}") from error
+        raise NodeSignatureError(error) from error

@@ -3,20 +3,21 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Any, TypeVar
 
 import aiohttp
 import structlog
 
 from coframe.client.attempt import Attempt, ClientState, ProxyLimitError
-from coframe.client.chain_exchange import exchange_chains
+from coframe.client.chain_exchange import NodeSignatureError, exchange_chains, verify_node_signature
 from coframe.client.credentials import Credentials
 from coframe.client.node_order import Tiers, order_nodes
 from coframe.client.requests import ClientOptions, Request
 from coframe.client.watchdog import IdleConnectionError, NearerNodeError, StallError, Watchdog
 from coframe.concurrency.retries import RetryPolicy
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.signatures import Signed
 
 __all__ = ["Attempt", "ClientOptions", "Connection", "Request"]
 
@@ -29,6 +30,7 @@ RETURN_DELAY_S = 30.0  # A client that has left its nearest nodes tries them aga
 logger = structlog.get_logger()
 
 T = TypeVar("T")
+ListSigned = Callable[[T], Iterable[Signed[Any] | None]]
 
 
 class Connection(ClientState):
@@ -117,15 +119,22 @@ class Connection(ClientState):
             return False
         return any(not monitor.is_suspected(index) and not monitor.is_avoided(index) for index in self._node_order)
 
-    async def run_operation(self, operation: Callable[[Attempt], Awaitable[T]]) -> T:
-        """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason."""
+    async def run_operation(
+        self, operation: Callable[[Attempt], Awaitable[T]], list_signed: ListSigned[T] = lambda _: ()
+    ) -> T:
+        """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason.
+
+        The pool must have signed the messages that ``list_signed`` finds in its result.
+        """
 
         async def run_with_exchange(attempt: Attempt) -> T:
             await exchange_chains(attempt, self.credentials.trust_store, reply := await operation(attempt))
+            for signed in filter(None, list_signed(reply)):
+                verify_node_signature(self.credentials.trust_store, signed)
             return reply
 
         errors: dict[str, RefusalError] = {}
-        refused_at: dict[str, float] = {}
+        signature_failed_at: dict[str, float] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
         self._follow_distances()
@@ -140,8 +149,16 @@ class Connection(ClientState):
                 return await self._watchdog.supervise_attempt(attempt, run_with_exchange, 2 ** min(stall_count, 4))
             except NearerNodeError:
                 continue
+            except NodeSignatureError as error:
+                if self._is_confirmed(attempt.node_url, signature_failed_at):
+                    self.leave_node(attempt.node_index)
+                    raise
+                errors[attempt.node_url] = failure = RefusalError(Reason.NODE_BUSY, str(error))
             except RefusalError as error:
-                if not error.reason.is_retryable and not self._is_doubtful(error, attempt.node_url, refused_at):
+                if error.reason is Reason.UNAUTHENTICATED:
+                    if self._is_confirmed(attempt.node_url, signature_failed_at):
+                        raise
+                elif not error.reason.is_retryable:
                     raise
                 errors[attempt.node_url] = failure = error
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
@@ -168,18 +185,15 @@ class Connection(ClientState):
             if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
                 await asyncio.sleep(RETRY_POLICY.compute_delay(failure_count))
 
-    def _is_doubtful(self, error: RefusalError, node_url: str, refused_at: dict[str, float]) -> bool:
-        """A node that damages what it receives finds the signature wrong, so that refusal needs a second node.
+    def _is_confirmed(self, node_url: str, failed_at: dict[str, float]) -> bool:
+        """Record a wrong signature, which one faulty node or region can cause, and return whether it is the pool's.
 
-        ``refused_at`` keeps each node's first such refusal. If no other node answers, the first one's stands.
+        ``failed_at`` keeps each node's first such failure. If no other node answers for a while, one node's stands.
         """
-        if error.reason is not Reason.UNAUTHENTICATED or len(self.node_urls) == 1:
-            return False
-        duration_s = time.monotonic() - refused_at.setdefault(node_url, time.monotonic())
-        timeout_s = self.options.retry_timeout_s
-        return len(refused_at) == 1 and duration_s < min(
-            LASTING_FAILURE_S, math.inf if timeout_s is None else timeout_s / 2
-        )
+        now = time.monotonic()
+        duration_s = now - failed_at.setdefault(node_url, now)
+        timeout_s = math.inf if self.options.retry_timeout_s is None else self.options.retry_timeout_s
+        return 2 * len(failed_at) > len(self.node_urls) or duration_s >= min(LASTING_FAILURE_S, timeout_s / 2)
 
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from coframe.client.attempt import Attempt
 from coframe.client.chain_exchange import CHAIN_REPLY_TYPE, verify_node_signature
-from coframe.client.connection import Connection
+from coframe.client.connection import Connection, ListSigned
 from coframe.client.credentials import Credentials
 from coframe.client.request_order import REQUEST_HASH_REQUEST, send_in_order
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
@@ -83,6 +83,14 @@ class PoolClient:
             reply = await self._send_request(Request(method, target, reply_type, message))
         return reply
 
+    async def request_signed(
+        self, method: str, target: str, reply_type: type[T], list_signed: ListSigned[T], message: object = None
+    ) -> T:
+        """Like ``request``, but use another node unless the pool has signed the reply's parts ``list_signed``."""
+        request = Request(method, target, reply_type, message)
+        reply: T = await self.connection.run_operation(lambda attempt: attempt.send_request(request), list_signed)
+        return reply
+
     @property
     def trust_root(self) -> TrustRoot:
         """Each signed reply brings it up to date."""
@@ -107,12 +115,10 @@ class PoolClient:
     async def get_round(self, after: int = 0, wait_ms: int = 0) -> RoundStatus:
         """Return the newest round, after waiting up to ``wait_ms`` for one whose number exceeds ``after``."""
         target = f"/v1/round?after={after}&wait_ms={wait_ms}&version={FORMAT_VERSION}"
-        status = await self.request("GET", target, RoundStatus)
-        await self.verify_signatures(status.record)
-        return status
+        return await self.request_signed("GET", target, RoundStatus, lambda status: [status.record])
 
     async def send_commitment(self, commitment: Signed[Commitment]) -> SubmissionStatus:
-        return await self._verify_status(await self._send_request(_build_commitment_request(commitment)))
+        return await self._request_status(lambda attempt: attempt.send_request(_build_commitment_request(commitment)))
 
     async def submit_payload(
         self, commitment: Signed[Commitment], payload: Bytes, before_chunk: UploadHook | None = None
@@ -149,7 +155,7 @@ class PoolClient:
                 raise UnavailableError("the node received the payload but returned no receipt")
             return status
 
-        return await self._verify_status(await self.connection.run_operation(upload_remainder))
+        return await self._request_status(upload_remainder)
 
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
         """After a failure, the rest of the answer is sent only while its challenge is open."""
@@ -167,19 +173,21 @@ class PoolClient:
             is_retry = True
             return await upload.send_remainder(attempt, offset)
 
-        return await self._verify_status(await self.connection.run_operation(send_while_open))
+        return await self._request_status(send_while_open)
 
     async def get_submission(self, round_number: int) -> SubmissionStatus:
-        return await self._verify_status(await self._send_request(_build_status_request(round_number)))
+        return await self._request_status(lambda attempt: attempt.send_request(_build_status_request(round_number)))
 
     async def get_outcome(self, round_number: int, wait_ms: int = 0) -> RoundOutcome | None:
         """Return None if the round has not ended within ``wait_ms``."""
-        request = Request("GET", f"/v1/rounds/{round_number}/outcome?wait_ms={wait_ms}", RoundOutcome)
-        outcome: RoundOutcome | None = await self._send_request(request)
-        if outcome is not None:
-            receipt = None if outcome.submission is None else outcome.submission.receipt
-            await self.verify_signatures(outcome.result, outcome.revision, receipt)
-        return outcome
+
+        def list_signed(outcome: RoundOutcome | None) -> list[Signed[Any] | None]:
+            if outcome is None:
+                return []
+            return [outcome.result, outcome.revision, outcome.submission.receipt if outcome.submission else None]
+
+        target = f"/v1/rounds/{round_number}/outcome?wait_ms={wait_ms}"
+        return await self.request_signed("GET", target, RoundOutcome, list_signed)
 
     async def get_roster_entry(self, round_number: int) -> RosterEntry:
         return await self.request("GET", f"/v1/rounds/{round_number}/roster-entry", RosterEntry)
@@ -212,9 +220,7 @@ class PoolClient:
         await self.request("PUT", "/v1/cosignature", object, cosignature)
 
     async def get_head(self) -> Signed[Revision]:
-        head = await self.request("GET", "/v1/head", Signed[Revision])
-        await self.verify_signatures(head)
-        return head
+        return await self.request_signed("GET", "/v1/head", Signed[Revision], lambda head: [head])
 
     async def list_revisions(self, start: int = 0, limit: int | None = None) -> list[Signed[Revision]]:
         """Return up to ``limit`` revisions from number ``start``; None fetches every page."""
@@ -343,17 +349,15 @@ class PoolClient:
         items: list[Any] = []
         while limit is None or len(items) < limit:
             page_size = MAX_PAGE_SIZE if limit is None else min(MAX_PAGE_SIZE, limit - len(items))
-            page = await self.request("GET", f"{path}?start={start}&limit={page_size}", page_type)
-            await self.verify_signatures(*page)
+            page = await self.request_signed("GET", f"{path}?start={start}&limit={page_size}", page_type, list)
             items += page
             if len(page) < page_size:
                 break
             start = get_number(page[-1].message) + 1
         return items
 
-    async def _verify_status(self, status: SubmissionStatus) -> SubmissionStatus:
-        await self.verify_signatures(status.receipt)
-        return status
+    async def _request_status(self, operation: Callable[[Attempt], Awaitable[SubmissionStatus]]) -> SubmissionStatus:
+        return await self.connection.run_operation(operation, lambda status: [status.receipt])
 
     async def verify_signatures(self, *messages: Signed[Any] | None) -> None:
         """Raise ``IntegrityError`` and leave the node, unless enough keys that are valid now signed ``messages``."""

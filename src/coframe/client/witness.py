@@ -8,7 +8,7 @@ from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import structlog
 from msgspec.structs import replace
@@ -33,6 +33,7 @@ from coframe.protocol.pool_log import (
     check_segment,
     list_new_discontinuities,
 )
+from coframe.protocol.signatures import Signed
 
 MIN_POLL_INTERVAL_S = 0.1  # Between two requests that bring nothing new.
 RETRY_TIMEOUT_S = 5.0
@@ -49,6 +50,10 @@ class Durability(Enum):
     NODES = auto()  # A recovering pool holds a revocation or a pause outside its log.
     THIS_WITNESS = auto()
     FINAL = auto()
+
+
+def _list_signed(update: LogUpdate) -> list[Signed[Any] | None]:
+    return [update.claim, None if update.segment is None else update.segment.head]
 
 
 class Witness:
@@ -160,7 +165,8 @@ class Witness:
         report = self.log.build_report()
         if self._supplied is not None and report.promise and report.promise.message.epoch == self._supplied[0]:
             report = replace(report, supplied=self._supplied[1])
-        send_request = partial(self._pool.request, "POST", f"{LOG_SYNC_PATH}?wait_ms={wait_ms}", LogUpdate, report)
+        target = f"{LOG_SYNC_PATH}?wait_ms={wait_ms}"
+        send_request = partial(self._pool.request_signed, "POST", target, LogUpdate, _list_signed, report)
         try:
             return await send_request()
         except RefusalError as error:
@@ -175,7 +181,6 @@ class Witness:
 
     async def _store_update(self, update: LogUpdate) -> None:
         pool_id = self._pool.credentials.identity.pool_id
-        await self._pool.verify_signatures(update.claim, None if update.segment is None else update.segment.head)
         if (claimed_id := update.claim.message.pool) != pool_id:
             raise IntegrityError(f"the node's epoch is of pool {claimed_id}, expected {pool_id}")
         if update.segment is not None:

@@ -412,11 +412,21 @@ class SiteClient(PoolFollower):
         before_answer: Callable[[Challenge], Awaitable[None]] | None = None,
     ) -> SubmissionStatus:
         round_number = submission.commitment.message.round_number
+        connection, refusal_count = self.pool.connection, 0
         while (challenge := status.challenge) is not None and status.verdict is None:
             if before_answer is not None:
                 await before_answer(challenge)
-            answer = await asyncio.to_thread(submission.compute_answer, challenge)
-            status = await self.pool.send_answer(round_number, challenge.exchange_index, answer)
+            try:
+                answer = await asyncio.to_thread(submission.compute_answer, challenge)
+            except DisclosureError:  # One node or region may have sent a wrong challenge.
+                refusal_count += 1
+                if 2 * refusal_count > len(connection.node_urls):
+                    raise
+                connection.leave_node(connection.node_index)
+                status = await self.pool.get_submission(round_number)
+            else:
+                refusal_count = 0
+                status = await self.pool.send_answer(round_number, challenge.exchange_index, answer)
         return status
 
     async def finish_round(self, outcome: RoundOutcome, failure: Exception | None = None) -> HistoryEntry:
