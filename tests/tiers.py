@@ -11,6 +11,7 @@ SLOW_PREFIXES = (
     "release/",
     "system/",
     "deployment/test_advised_commands.py",
+    "deployment/test_helm_chart.py",
     "logs/test_encoder.py",
     "logs/test_pool_inputs.py",
     "logs/test_validation_logs.py",
