@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from coframe.admin import key_changes
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
+from coframe.client.trust_store import TrustStore
 from coframe.formats.version1.extension import extend_model
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.api import RoundStatus
@@ -238,6 +239,17 @@ async def test_interrupted_creation_of_the_root_can_be_repeated(pool, monkeypatc
         await pool.upgrade_site()
         await pool.upgrade_format()
         assert (await pool.publish_round(3)).number == 3 and pool.site.pool.trust_root.trust_version == (1, 1)
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+async def test_upgrade_that_stored_only_the_roots_fingerprint_can_be_repeated(pool, monkeypatch):
+    await pool.finish_old_round()
+    async with pool.run_node():
+        with monkeypatch.context() as patch, pytest.raises(KeyError):
+            patch.setattr(TrustStore, "save_chain", Mock(side_effect=KeyError))
+            await pool.run_command("upgrade")
+        assert load_credentials(pool.admin_directory).identity.root_fingerprint
+        assert json.loads(await pool.run_command("upgrade", "--json"))["is_changed"]
 
 
 @pytest.mark.parametrize("pool", ["v4"], indirect=True)

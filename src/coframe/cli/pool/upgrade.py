@@ -30,6 +30,9 @@ def upgrade_pool(
     credentials: Path, is_dry_run: bool, is_forced: bool, root_key_path: Path | None, as_json: bool
 ) -> None:
     async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
+        # After a run that stored the root's fingerprint but not its chain, no signature verifies.
+        if client.trust_root.fingerprint and client.trust_root.chain is None and key_path.exists() and not is_dry_run:
+            await create_first_root(client, key_path)
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
         try:
             is_current = config.version == FORMAT_VERSION
