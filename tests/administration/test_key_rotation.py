@@ -220,6 +220,8 @@ async def test_restored_nodes_get_their_keys_from_the_offline_root(pool: KeyPool
     await asyncio.to_thread(invoke_command, "pool", "restore", tmp_path / "backup", pool.directory, "-o", restored_path)
     pool.directory = restored_path
     await pool.start_nodes()
+    with pytest.raises(UnavailableError, match="`coframe pool reconcile` after a restore"):
+        await pool.fetch_signer(0)
     with pytest.raises(CoframeError, match="give it with --root-key"):
         await pool.run_command("reconcile")
     await pool.run_command("reconcile", "--root-key", offline_path)

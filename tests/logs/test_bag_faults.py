@@ -179,6 +179,14 @@ def test_padded_image_is_not_sheared(height, width, padded_height, padded_width)
         convert_raw_image(bag_writers.build_raw_image(pixels, data=pixels[1:].tobytes()))
 
 
+def test_ambiguous_padding_is_described_by_the_message_fields(tmp_path):
+    images = bag_writers.list_images(np.zeros((2, 600, 800, 3), np.uint8))
+    images = [(*image[:3], image[3] | {"data": bytes(608 * 2400)}) for image in images]
+    bag_writers.write_mcap(tmp_path, [bag_writers.build_joint_state(0, {"elbow": 1}), *images])
+    with pytest.raises(LogError, match=r"`height` and `step`.*image_layout_2400x608"):
+        open_logs(tmp_path)
+
+
 def test_short_array_matters_only_if_it_is_selected(tmp_path):
     state = bag_writers.build_joint_state(0, {"elbow": 1, "gripper": 2}, velocity=[3.0])
     bag_writers.write_mcap(tmp_path, [state, *bag_writers.list_images(create_moving_frames(2))])

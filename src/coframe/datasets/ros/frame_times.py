@@ -88,7 +88,8 @@ def time_frames(recording: Recording, camera: Camera, bag: BagIndex, options: Lo
         (waits > 0, BURSTS, BURST_ASSUMPTIONS),
     ]
     if camera.possible_layouts:
-        ambiguities.append((all_frames, "has padded images that fit several layouts", camera.possible_layouts))
+        evidence = "has padded images whose size, `height` and `step` fit several layouts"
+        ambiguities.append((all_frames, evidence, camera.possible_layouts))
     if video and video.scan.hidden_loss_cause:
         ambiguities.append((all_frames, video.scan.hidden_loss_cause, ("no_hidden_video_losses",)))
     masks = is_damaged[indices], timing.follows_hidden_loss[indices], is_rate_change

@@ -39,7 +39,8 @@ class NodeKeys:
         if self._signer is None:
             raise UnavailableError(
                 "the pool's root has not certified this node's key; an administrator must run "
-                "`coframe pool rotate-node-key` with this node's index",
+                "`coframe pool reconcile` after a restore, and otherwise `coframe pool rotate-node-key` with this "
+                "node's index",
                 Reason.NODE_BUSY,
             )
         return self._signer
