@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,21 +29,32 @@ ARGUMENTS = (
 
 
 def has_browser() -> bool:
-    return all(map(shutil.which, ("chromium", "chromedriver")))
+    return all(map(shutil.which, ("chromium", "chromedriver", "certutil")))
+
+
+def import_authority(home_directory: Path, certificate_path: Path) -> None:
+    """Trust a certificate authority, as Chromium's certificate manager does for the user of ``home_directory``."""
+    (database := home_directory / ".pki/nssdb").mkdir(parents=True)
+    for arguments in (["-N", "--empty-password"], ["-A", "-n", "coframe", "-t", "C,,", "-i", str(certificate_path)]):
+        subprocess.run(["certutil", "-d", f"sql:{database}", *arguments], check=True)
 
 
 @contextmanager
-def open_browser(profile_directory: Path) -> Iterator[webdriver.Chrome]:
+def open_browser(profile_directory: Path, is_strict: bool = False) -> Iterator[webdriver.Chrome]:
+    """With ``is_strict``, it verifies certificates, has ``profile_directory`` as its home, and reports its prompts."""
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium") or "chromium"
-    options.accept_insecure_certs = True  # Each test pool has a certificate authority of its own.
+    options.accept_insecure_certs = not is_strict  # Each test pool has a certificate authority of its own.
+    options.enable_bidi = is_strict
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for argument in (*ARGUMENTS, f"--user-data-dir={profile_directory}"):
         options.add_argument(argument)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     # An explicit driver path keeps Selenium from downloading one.
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver") or "chromedriver")) as browser:
+    environment = {**os.environ, "HOME": str(profile_directory)} if is_strict else None
+    service = webdriver.ChromeService(shutil.which("chromedriver") or "chromedriver", env=environment)
+    with webdriver.Chrome(options, service) as browser:
         yield browser
 
 

@@ -9,6 +9,6 @@ from tests.administration.browser import has_browser, open_browser
 @pytest.fixture(scope="module")
 def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Chrome]:
     if not has_browser():
-        pytest.skip("needs chromium and chromedriver on PATH")
+        pytest.skip("needs chromium, chromedriver and certutil on PATH")
     with open_browser(tmp_path_factory.mktemp("profile")) as browser:
         yield browser

@@ -63,7 +63,7 @@ def test_every_node_serves_the_overview(pool: BlockingPool, token: str, browser:
     assert list_texts(browser, "#nodes td:nth-child(2)") == ["leader", "follower", "follower"]
     assert list_texts(browser, "#refusals tr") == ["audit_failed 1"]
     assert list_texts(browser, "#rounds td:nth-child(2)") == ["revision 2", "revision 1"]
-    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 6
+    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 7
     assert browser.find_element(By.TAG_NAME, "header").value_of_css_property("display") == "flex"
     assert_page_is_inert(browser)
 

@@ -141,7 +141,7 @@ async def test_only_a_restart_excuses_a_slow_or_silent_node(
 ) -> None:
     for name, function in {
         "fetch_health_and_release": AsyncMock(side_effect=[(HEALTH, "0.4.0"), (HEALTH, "0.4.0"), (None, None)]),
-        "fetch_routing": AsyncMock(return_value=Routing(slow_nodes=(1,))),
+        "fetch_routing": AsyncMock(return_value=Routing(slow_nodes=(1,), lost_nodes=(2,))),
         "is_pool_switching": AsyncMock(return_value=is_switching),
         "has_node_started_recently": AsyncMock(return_value=has_started),
     }.items():

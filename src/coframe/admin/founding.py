@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from coframe.admin.root_key import create_root_key, found_trust_chain, get_root_key_path
 from coframe.client.credentials import Credentials, load_credentials, lock_credentials, save_credentials
-from coframe.client.http_session import NETWORK_ERRORS, create_session
+from coframe.client.http_session import NETWORK_ERRORS, create_session, describe_network_error
 from coframe.client.log_file import LOG_FILE_NAMES
 from coframe.client.requests import ClientOptions
 from coframe.concurrency.retries import RetryPolicy, retry_operation
@@ -89,7 +89,7 @@ async def _call_node(session: aiohttp.ClientSession, url: str, reply_type: Any, 
         async with asyncio.timeout(REQUEST_TIMEOUT_S), session.request(method, url, data=body) as response:
             content = await response.read()
     except NETWORK_ERRORS as error:
-        raise UnavailableError(f"{url}: {str(error) or type(error).__name__}") from error
+        raise UnavailableError(f"{url}: {describe_network_error(error)}") from error
     if response.status == 404:
         return None
     if not response.ok:

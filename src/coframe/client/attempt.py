@@ -1,7 +1,6 @@
 """Signed HTTP requests to one node."""
 
 import asyncio
-import re
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -15,6 +14,7 @@ from coframe.client.credentials import Credentials
 from coframe.client.http_session import (
     NETWORK_ERRORS,
     create_session,
+    describe_network_error,
     get_ssl_context,
     pause_reading,
     transport_observer,
@@ -53,7 +53,6 @@ REQUEUE_DELAY_S = 0.05
 SOCKET_BUFFER_BYTES = 8 << 20  # The kernels can accept this much of an upload to a node that is paused.
 CLOCK_ADVICE = "Check this machine's clock, by which the node's certificate is not valid now."
 _CERTIFICATE_TIME_ERROR_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
-_URL_CREDENTIALS_PATTERN = re.compile(r"://[^/]*@")  # aiohttp's errors quote the proxy URL with its password.
 
 
 class ProxyLimitError(UnavailableError):
@@ -137,7 +136,7 @@ class Attempt:
         try:
             await self._run_exchange(request, exchange)
         except NETWORK_ERRORS as error:
-            exchange.error = _URL_CREDENTIALS_PATTERN.sub("://", f"{type(error).__name__}: {error}")
+            exchange.error = describe_network_error(error)
             if getattr(getattr(error, "certificate_error", None), "verify_code", 0) in _CERTIFICATE_TIME_ERROR_CODES:
                 exchange.error += f". {CLOCK_ADVICE}"
             if self._hook_error is not None:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -12,6 +12,7 @@ import structlog
 from coframe.client.attempt import Attempt, ClientState, ProxyLimitError
 from coframe.client.chain_exchange import NodeSignatureError, exchange_chains, verify_node_signature
 from coframe.client.credentials import Credentials
+from coframe.client.http_session import CONNECTION_REFUSED
 from coframe.client.node_order import Tiers, order_nodes
 from coframe.client.requests import ClientOptions, Request
 from coframe.client.watchdog import IdleConnectionError, NearerNodeError, StallError, Watchdog
@@ -26,11 +27,22 @@ FIRST_WARNING_DELAY_S = 5.0
 LASTING_FAILURE_S = 5.0
 WARNING_INTERVAL_S = 60.0
 RETURN_DELAY_S = 30.0  # A client that has left its nearest nodes tries them again after this long.
+CLOSED_PORT_ADVICE = (
+    "A running node also refuses connections while it waits for other nodes; `etcd_guard` in its log names them"
+)
 
 logger = structlog.get_logger()
 
 T = TypeVar("T")
 ListSigned = Callable[[T], Iterable[Signed[Any] | None]]
+
+
+def _format_causes(errors: Mapping[str, RefusalError]) -> str:
+    """``errors`` is by node URL. Nodes with the same message share one entry."""
+    urls_by_message: dict[str, list[str]] = {}
+    for url, error in sorted(errors.items()):
+        urls_by_message.setdefault(error.message, []).append(url)
+    return "; ".join(f"{', '.join(urls)}: {message}" for message, urls in urls_by_message.items())
 
 
 class Connection(ClientState):
@@ -198,7 +210,7 @@ class Connection(ClientState):
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
         timeout_s = self.options.retry_timeout_s
-        causes = "; ".join(f"{url}: {error.message}" for url, error in sorted(errors.items()))
+        causes = _format_causes(errors)
         if timeout_s is None:
             if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
                 self._warned_at = time.monotonic()
@@ -206,6 +218,8 @@ class Connection(ClientState):
                 logger.warning("no node is available; retrying", duration_s=round(duration_s), cause=causes, **details)
         elif duration_s >= timeout_s:
             message = f"no node completed the request within {timeout_s:g} s ({causes})"
+            if all(error.message == CONNECTION_REFUSED for error in errors.values()):
+                message += f". {CLOSED_PORT_ADVICE}"
             raise UnavailableError(message, failure.reason)
 
     async def _should_leave_node(self, node_index: int, failure: RefusalError, node_failure_count: int) -> bool:

@@ -1,7 +1,9 @@
 """The aiohttp session that a client uses to reach the nodes of one pool."""
 
 import asyncio
+import errno
 import math
+import re
 import socket
 import ssl
 import struct
@@ -21,6 +23,9 @@ from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.congestion import MIN_LONG_SITE_PATH_S, select_congestion_control
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
+CONNECTION_REFUSED = "the connection was refused"
+_URL_CREDENTIALS_PATTERN = re.compile(r"://[^/]*@")  # aiohttp's errors quote the proxy URL with its password.
+_SSL_CONTEXT_PATTERN = re.compile(r" ssl:(?:<[^>]*>|default)")
 # aiohttp and TLS discard their buffers at a disconnect. With this limit each reads only while its buffer is empty.
 READ_BUFFER_BYTES = 1
 TCP_KEEPALIVE_INTERVAL_S = 5
@@ -29,6 +34,12 @@ _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux'
 
 transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar("transport_observer")
 """Gets the transport of each request that the current task sends."""
+
+
+def describe_network_error(error: Exception) -> str:
+    if type(error) is aiohttp.ClientConnectorError and error.errno == errno.ECONNREFUSED:  # A proxy's has a subclass.
+        return CONNECTION_REFUSED
+    return _SSL_CONTEXT_PATTERN.sub("", _URL_CREDENTIALS_PATTERN.sub("://", f"{type(error).__name__}: {error}"))
 
 
 class _ObservedResponse(aiohttp.ClientResponse):

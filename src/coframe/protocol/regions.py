@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
+from itertools import combinations
 
 from msgspec import Struct
 
@@ -40,9 +41,17 @@ def assess_regions(
         elif len({node_regions[index] for index in remaining}) < _count_required_regions(node_regions):
             effect = "one region would remain, and a revision needs the signatures of two"
         elif margin is not None and len(working) - len(remaining) > margin:
-            effect = f"it has more working nodes than the {margin} that may fail now"
+            effect = f"{margin or 'no'} node{'s' * (margin > 1)} may fail now"
         statuses.append(RegionStatus(name, indices, effect is None, effect))
     return statuses
+
+
+def describe_round_trips(statuses: Sequence[RegionStatus]) -> list[str]:
+    return [
+        f"Regions {first.name} and {second.name} have a round trip of {round_trip_ms} ms."
+        for first, second in combinations(statuses, 2)
+        if (round_trip_ms := first.round_trips_ms.get(second.name))
+    ]
 
 
 def describe_regions(statuses: Sequence[RegionStatus]) -> str:

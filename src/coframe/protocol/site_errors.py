@@ -5,7 +5,7 @@ journal/site-error-reports.md has the measurements behind the margins.
 """
 
 import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -121,8 +121,12 @@ def list_outdated_findings(reports: Iterable[ErrorReport], revision: int) -> lis
     ]
 
 
-def summarize_site_errors(errors: Sequence[SiteError]) -> SiteErrorSummary:
-    ratios = [error.one_step_ratio for error in errors if not error.is_outdated]
+def summarize_site_errors(
+    errors: Sequence[SiteError], enrolled_names: Collection[str] | None = None
+) -> SiteErrorSummary:
+    """A site that is invited again keeps its finding, but does not count as reporting."""
+    enrolled = [error for error in errors if enrolled_names is None or error.site in enrolled_names]
+    ratios = [error.one_step_ratio for error in enrolled if not error.is_outdated]
     findings = [error.finding for error in errors]
     counts = {finding: findings.count(finding) for finding in FINDING_TEXTS}
     return SiteErrorSummary(

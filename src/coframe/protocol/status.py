@@ -97,6 +97,10 @@ class NodeStatus(Struct, frozen=True):
         return self.state in ("no quorum", "unreachable")
 
     @property
+    def is_healthy(self) -> bool:
+        return self.is_available and self.has_certified_key and not (self.is_slow or self.has_wrong_result)
+
+    @property
     def description(self) -> str:
         if self.is_available and not self.has_certified_key:
             return f"{self.state}, no certified key"
@@ -151,6 +155,7 @@ class LiveRound(Struct, frozen=True):
     is_skipped: bool = False  # It ended without a revision.
     absent_count: int = 0  # Of ``absent_sites``, which is empty for a viewer.
     accepted_organization_count: int | None = None  # What the quorum counts. None if each site is its own.
+    closes_by_s: float | None = None  # The upper bound of ``closes_at_s``. Only an outage of the pool moves it.
 
     @property
     def quorum_description(self) -> str:
@@ -224,3 +229,4 @@ class PoolStatus(Struct, frozen=True):
     recovery: RecoveryStatus = RecoveryStatus()
     wrong_results: list[WrongResult] = []  # The newest of each node, if it is recent.
     regions: list[RegionStatus] = []
+    notice_sites: dict[str, list[str]] = {}  # By notice: all the sites that it concerns. Empty for a viewer.

@@ -41,7 +41,8 @@ class Explanation(Struct, frozen=True):
     notes: list[str]  # Facts that are no cause.
     coalition: list[str]  # The sites whose deltas the spectral filter singles out as a group.
     site_errors: list[SiteError]  # Of the head after the round, as the sites report them.
-    unreported_sites: list[str]  # On the roster, and not in ``site_errors``.
+    unreported_sites: list[str]  # On the roster, and in neither ``site_errors`` nor ``expired_sites``.
+    expired_sites: list[str] = []  # Their current report has only scores of other revisions, including a later one.
 
     @property
     def causes_heading(self) -> str:
@@ -102,7 +103,7 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     elif summary.skip_reason == Reason.BELOW_QUORUM:
         causes = _list_absence_causes(facts, absent_sites)
         causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
-    notes = _list_notes(facts.report, summary)
+    notes = _list_regression_notes(facts) + _list_notes(facts.report, summary)
     coalition = facts.report.review.list_coalition() if facts.report.review else []
     if len(coalition) < MIN_COALITION_SIZE:
         coalition = []
@@ -122,6 +123,8 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     contributions.sort(key=lambda item: item.site not in outliers)
     head = facts.report.record.parent_revision if summary.revision is None else summary.revision
     site_errors = assess_reports(facts.error_reports, head)
+    unknown_sites = set(facts.roster) - {error.site for error in site_errors}
+    expired_sites = unknown_sites & {report.site for report in facts.error_reports if report.newest_revision > head}
     return Explanation(
         summary,
         "estimated" if effects is None else "recomputed",
@@ -131,13 +134,19 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
         notes,
         coalition,
         site_errors,
-        sorted(set(facts.roster) - {error.site for error in site_errors}),
+        sorted(unknown_sites - expired_sites),
+        sorted(expired_sites),
     )
+
+
+def _join_names(names: Iterable[str]) -> str:
+    """A name with a comma is quoted, so that it does not read as two."""
+    return ", ".join(f'"{name}"' if ", " in name else name for name in names)
 
 
 def format_names(names: Collection[str]) -> str:
     omitted_count = len(names) - MAX_LISTED_NAMES
-    return ", ".join(sorted(names)[:MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+    return _join_names(sorted(names)[:MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list[Cause]:
@@ -177,7 +186,7 @@ def _may_coalition_be_cause(report: RoundReport, sites: Sequence[str], contribut
 
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
-        f"these sites oppose the others, or push the update in a direction of their own: {', '.join(sites)}. "
+        f"these sites oppose the others, or push the update in a direction of their own: {_join_names(sites)}. "
         "Unusual scenes or a coalition can cause that. From eight sites on, they lose weight in the next rounds"
     )
     return Cause("coalition", None, None, description)
@@ -249,6 +258,17 @@ def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_re
         )
         for item in ranked
         if item.mean_increase > threshold
+    ]
+
+
+def _list_regression_notes(facts: RoundFacts) -> list[str]:
+    """The skip's own message has no figure of the withheld episodes, because every site reads it."""
+    skip, metrics, limit = facts.report.skip, facts.report.metrics, facts.regression_limit
+    if skip is None or skip.reason != Reason.REGRESSION or metrics is None or not metrics.regression or limit is None:
+        return []
+    return [
+        f"The increase of the error, less twice its standard error, is {metrics.regression / Q16_ONE:.4f}; "
+        f"gates.regression_limit is {limit:.4f}."
     ]
 
 

@@ -7,6 +7,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Message
 from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
@@ -39,6 +40,7 @@ class RoundFacts(NamedTuple):
     attempts: Sequence[Contribution] = ()  # Refused before a receipt.
     base_roster: Collection[str] | None = None  # Of the base revision's round, or of round 1. None if it is lost.
     error_reports: Sequence[ErrorReport] = ()  # The present ones, which cover only recent revisions.
+    regression_limit: float | None = None
 
 
 async def _read_roster(source: RecordSource, report: RoundReport | None) -> Collection[str] | None:
@@ -71,4 +73,5 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
         [item for round_number, item in assign_attempts(attempts) if round_number == number],
         await _read_roster(source, base_report),
         [signed.message for signed in await source.list_error_reports()],
+        config.gates.regression_limit / Q16_ONE,
     )

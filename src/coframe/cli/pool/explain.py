@@ -136,6 +136,8 @@ def _print_explanation(explanation: Explanation) -> None:
     if explanation.unreported_sites:
         names = format_names(explanation.unreported_sites)
         click.echo(f"The model's error is unknown at the sites without a report of this revision: {names}.")
+    if explanation.expired_sites:
+        click.echo(f"The sites' reports no longer cover this revision: {format_names(explanation.expired_sites)}.")
     click.echo()
     accepted_rows = [
         (

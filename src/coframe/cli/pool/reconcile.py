@@ -47,7 +47,10 @@ def reconcile_pool(
         deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
         if client.trust_root.chain is not None and await client.fetch_trust_chain() is None:
             await client.request("PUT", TRUST_PATH, object, client.trust_root.chain)  # The disks precede the upgrade.
-        if (await _wait_for_authentication(client, root_key_path, certify_nodes, deadline)).state != "serving":
+        status = await _wait_for_authentication(client, root_key_path, certify_nodes, deadline)
+        if status.state != "serving":
+            if status.missing_site_count:
+                click.echo(describe_recovery(status), err=True)
             click.echo(f"Waiting up to {wait_s:g} s for the sites.", err=True)
             await _send_newest_chain(client, root_key_path)
         while (status := await fetch_recovery_status(client)).state != "serving":
@@ -128,7 +131,10 @@ def _print_summary(status: RecoveryStatus, revoked_names: list[str]) -> None:
         return
     first_lost_round = status.round_number - status.lost_round_count + 1
     click.echo(f"The nodes started at revision {status.backup_revision}, and resumed at {status.head_revision}.")
-    click.echo(f"The reports of rounds {first_lost_round} to {status.round_number} are lost.")
+    if status.lost_round_count == 1:
+        click.echo(f"The report of round {status.round_number} is lost.")
+    else:
+        click.echo(f"The reports of rounds {first_lost_round} to {status.round_number} are lost.")
     if revoked_names:
         click.echo(f"These members are revoked: {format_names(revoked_names)}.")
     click.echo(f"Round {status.round_number + 1} starts from the weights of revision {status.weights_revision}.")

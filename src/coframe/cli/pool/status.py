@@ -1,6 +1,5 @@
 """``coframe pool status`` and ``members``."""
 
-from itertools import combinations
 from pathlib import Path
 
 import click
@@ -10,7 +9,7 @@ from rich.filesize import decimal
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.protocol.errors import Reason
-from coframe.protocol.regions import describe_regions
+from coframe.protocol.regions import describe_regions, describe_round_trips
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import format_names
 from coframe.storage.clock import format_time
@@ -31,8 +30,9 @@ def show_status(credentials: Path, as_json: bool) -> None:
         )
         if live.absent_sites:
             click.echo(f"Missing: {format_names(live.absent_sites)}.")
-        if live.closes_at_s:
-            click.echo(f"It closes by {format_time(live.closes_at_s)}.")
+        if live.closes_at_s and live.closes_by_s:
+            expected = f"at {format_time(live.closes_at_s)} unless the nodes delay a site"
+            click.echo(f"It closes by {format_time(live.closes_by_s)}, and {expected}.")
     if live is not None and live.next_opening_at_s:
         click.echo(f"The next round opens at {format_time(live.next_opening_at_s)}.")
     if (ended := status.last_ended_round) is not None and ended.skip_reason == Reason.ROUND_LOST:
@@ -53,9 +53,8 @@ def show_status(credentials: Path, as_json: bool) -> None:
             row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "no local problem"]
         rows.append(row)
     print_table([">Node", "Region", "URL", "State", "Release", ">Free disk", "Storage"], rows)
-    for first, second in combinations(status.regions, 2):
-        if round_trip_ms := first.round_trips_ms.get(second.name):
-            click.echo(f"Regions {first.name} and {second.name} have a round trip of {round_trip_ms} ms.")
+    for sentence in describe_round_trips(status.regions):
+        click.echo(sentence)
     if len(status.nodes) > 1:
         click.echo(describe_regions(status.regions))
     for notice in (status.durability.description, *status.notices):

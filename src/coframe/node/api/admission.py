@@ -14,6 +14,7 @@ from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
+from coframe.node.api.interrupted_uploads import InterruptedUploads
 from coframe.node.api.refusal_log import RefusalLog
 from coframe.node.api.request_waits import count_node_wait, count_site_wait
 from coframe.node.api.slots import SlotTransitions, UploadProgress, is_round_open
@@ -145,6 +146,7 @@ class Admission:
         self.pacer = RequestPacer()
         self.refusals = RefusalLog(ledger, view)
         self._slots = SlotTransitions(ledger, view, records, runtime.settings.node_index)
+        self.interrupted_uploads = InterruptedUploads(view, self._slots, self.refusals)
         self._runtime = runtime
         self._view = view
         self._records = records
@@ -208,6 +210,9 @@ class Admission:
                 with count_node_wait():
                     progress = get_progress(offset + body.received_size)
                     state, slot = await self._slots.require_saved_slot(state, slot, progress)
+            except (InterruptedTransferError, ConnectionError, asyncio.CancelledError):
+                self.interrupted_uploads.add_upload(state, slot, get_progress(offset + body.received_size))
+                raise
             finally:
                 permit.release()
                 self._slots.start_deferred_pin(slot)  # After a failure, so that any node can resume the upload.

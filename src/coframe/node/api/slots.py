@@ -147,10 +147,10 @@ class SlotTransitions:
         return await self.require_saved_slot(state, slot, progress)
 
     async def require_saved_slot(
-        self, open_state: RoundState, slot: Slot, progress: UploadProgress
+        self, open_state: RoundState, slot: Slot, progress: UploadProgress, ended_at: float | None = None
     ) -> tuple[RoundState, Slot]:
         """The round of ``open_state`` has closed during an upload, unless another stream has saved the payload."""
-        end_s = progress.round_age_s + asyncio.get_running_loop().time() - progress.started_at
+        end_s = progress.round_age_s + (ended_at or asyncio.get_running_loop().time()) - progress.started_at
         state, current = await self._find_slot(open_state.round_number, slot.participant)
         if current is not None and current.is_saved:
             return state, current
@@ -163,6 +163,14 @@ class SlotTransitions:
             f"{slot.commitment.message.payload_size} bytes received: the request ran from {progress.round_age_s:.1f} s "
             f"to {end_s:.1f} s after the round opened, and {deadline}",
         )
+
+    async def refuse_interrupted_upload(
+        self, open_state: RoundState, slot: Slot, progress: UploadProgress, ended_at: float
+    ) -> None:
+        """Raise ``LATE``, unless the payload was saved after ``ended_at`` or a later request is refused already."""
+        attempt = await self._ledger.get_earlier_attempt(self._view.state, slot.participant)
+        if attempt is None or attempt.round_number < open_state.round_number:
+            await self.require_saved_slot(open_state, slot, progress, ended_at)
 
     async def get_slot_for_answer(
         self, round_number: int, participant: str, exchange_index: int

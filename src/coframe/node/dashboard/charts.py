@@ -1,7 +1,7 @@
 """The geometry of the dashboard's SVG line charts."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 WIDTH, HEIGHT = 420, 190
@@ -24,6 +24,11 @@ class Band(NamedTuple):
     label: str
 
 
+class Marker(NamedTuple):
+    x: float
+    y: float
+
+
 class Chart(NamedTuple):
     title: str
     lines: dict[str, str]  # The ``points`` attribute of each polyline, by its name in the legend.
@@ -32,12 +37,21 @@ class Chart(NamedTuple):
     bands: list[Band]
     last_values: dict[str, float]
     caption: str = ""
+    markers: Sequence[Marker] = ()
 
 
 def build_chart(
-    title: str, series: Mapping[str, Iterable[tuple[int, float | None]]], includes_zero: bool = True, caption: str = ""
+    title: str,
+    series: Mapping[str, Iterable[tuple[int, float | None]]],
+    includes_zero: bool = True,
+    caption: str = "",
+    outcomes: Mapping[int, str] | None = None,
+    marked_rounds: Collection[int] = (),
 ) -> Chart:
-    """``series`` has (round number, value) pairs. Missing values are left out."""
+    """``series`` has (round number, value) pairs. Missing values are left out.
+
+    A round's tooltip ends with its entry in ``outcomes``. The first series gets a marker at each of ``marked_rounds``.
+    """
     points = {name: [(x, y) for x, y in pairs if y is not None] for name, pairs in series.items()}
     points = {name: pairs for name, pairs in points.items() if pairs}
     x_values = [x for pairs in points.values() for x, _ in pairs]
@@ -68,8 +82,11 @@ def build_chart(
             x = max(rounds, key=first_series.__getitem__)  # A band of several rounds links to its peak.
             left, right = max(LEFT, scale_x(start - 0.5)), min(RIGHT, scale_x(start + rounds_per_band - 0.5))
             label = ", ".join(f"{name} {items[x]:.4g}" for name, items in values.items() if x in items)
-            bands.append(Band(left, round(right - left, 1), x, f"Round {x}: {label}"))
-    return Chart(title, lines, x_ticks, y_ticks, bands, {name: pairs[-1][1] for name, pairs in points.items()}, caption)
+            outcome = f" ({outcomes[x]})" if outcomes else ""
+            bands.append(Band(left, round(right - left, 1), x, f"Round {x}: {label}{outcome}"))
+    markers = [Marker(scale_x(x), scale_y(first_series[x])) for x in marked_rounds if x in first_series]
+    last_values = {name: pairs[-1][1] for name, pairs in points.items()}
+    return Chart(title, lines, x_ticks, y_ticks, bands, last_values, caption, markers)
 
 
 def _choose_step(span: float) -> float:

@@ -6,7 +6,8 @@ import html
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple, get_args
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
@@ -17,6 +18,7 @@ from coframe.node.dashboard.charts import build_chart
 from coframe.node.dashboard.round_index import WINDOW_ROUNDS, RoundIndex, SiteTotals
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
+from coframe.protocol.regions import describe_regions, describe_round_trips
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.site_errors import SiteError
 from coframe.protocol.status import ENROLLED_STATES, LiveRound, MemberState, MemberStatus, PoolStatus, RoundSummary
@@ -48,6 +50,7 @@ SAMPLE_CAPTION = (
     "Each round measures on another sample of episodes, so a step of the line is no change of the model. "
     "A round's error change compares it with its base on one sample."
 )
+CHANGE_CAPTION = "The mean of both errors, against the round's base on the same sample. A red dot marks a regression."
 
 
 class OpenRound(NamedTuple):
@@ -121,6 +124,7 @@ class Pages:
             summaries=summaries,
             refusals=refusals.most_common(),
             charts=_build_model_charts(summaries),
+            region_sentences=[describe_regions(status.regions), *describe_round_trips(status.regions)],
         )
 
     def render_rounds(self) -> str:
@@ -135,15 +139,18 @@ class Pages:
             "true actions": [(item.round, item.one_step_after) for item in summaries if item.revision],
         }
         round_charts = [
-            _build_model_charts(summaries)[0],
+            *_build_model_charts(summaries)[:2],
             build_chart("Deltas", deltas),
             build_chart("Latent scale", scale),
             build_chart("1-step error by actions", errors, caption=SAMPLE_CAPTION),
         ]
         return self._render_template("rounds.html", summaries=summaries, charts=round_charts)
 
-    def render_round(self, explanation: Explanation) -> str:
-        return self._render_template("round.html", explanation=explanation)
+    def render_round(self, explanation: Explanation, deadline_s: float | None = None) -> str:
+        opened_at_s = self._index.get_opening_time(explanation.summary.round)
+        return self._render_template(
+            "round.html", explanation=explanation, opened_at_s=opened_at_s, deadline_s=deadline_s
+        )
 
     def render_live_round(self, live: LiveRound, contributions: Sequence[Contribution]) -> str:
         return self._render_template("live_round.html", live=live, contributions=contributions)
@@ -197,6 +204,8 @@ class Pages:
             "site.html",
             member=member,
             history=history,
+            missed_ranges=_list_missed_ranges(self._index.list_summaries(), history),
+            last_ended_round=open_round.number - 1,
             charts=site_charts,
             errors=errors,
             unreported_sites=_list_unreported_sites([member], errors),
@@ -211,7 +220,25 @@ def _list_unreported_sites(members: Iterable[MemberStatus], errors: Sequence[Sit
     return sorted(names - {error.site for error in errors if not error.is_outdated})
 
 
+def _list_missed_ranges(summaries: Sequence[RoundSummary], history: Collection[int]) -> list[range]:
+    """Return the runs of ended rounds that have no row in ``history``, since its first one. The newest is first."""
+    first_round = min(history, default=0)
+    ranges: list[range] = []
+    for item in summaries:
+        if item.round > first_round and item.round not in history and item.skip_reason != Reason.ROUND_LOST:
+            start = ranges.pop().start if ranges and ranges[-1].stop == item.round else item.round
+            ranges.append(range(start, item.round + 1))
+    return ranges[::-1]
+
+
 def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]:
+    outcomes = {
+        item.round: f"revision {item.revision}" if item.revision else f"skipped: {item.skip_reason}"
+        for item in summaries
+    }
+    build_round_chart = partial(build_chart, outcomes=outcomes)
+    regressions = [item.round for item in summaries if item.is_regression]
+    changes = {"change": [(item.round, item.error_change) for item in summaries]}
     summaries = [item for item in summaries if item.revision]
     errors = {
         "1-step": [(item.round, item.one_step_after) for item in summaries],
@@ -226,7 +253,10 @@ def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]
         "largest accepted": [(item.round, item.max_residual) for item in summaries],
     }
     return [
-        build_chart("Validation error", errors, includes_zero=False, caption=SAMPLE_CAPTION),
-        build_chart("Rotation (°)", rotations),
-        build_chart("Alignment residual", residuals),
+        build_round_chart(
+            "Validation error", errors, includes_zero=False, caption=SAMPLE_CAPTION, marked_rounds=regressions
+        ),
+        build_round_chart("Error change", changes, caption=CHANGE_CAPTION, marked_rounds=regressions),
+        build_round_chart("Rotation (°)", rotations),
+        build_round_chart("Alignment residual", residuals),
     ]

@@ -1,4 +1,7 @@
-"""A node's SQLite cache of recent round reports, by round and by site. Deleting the file loses nothing."""
+"""A node's SQLite cache of recent round reports, by round and by site.
+
+Deleting the file loses only the opening times, which no report has.
+"""
 
 import sqlite3
 import time
@@ -27,6 +30,7 @@ _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS rounds (round INTEGER PRIMARY KEY, summary BLOB);
+CREATE TABLE IF NOT EXISTS openings (round INTEGER PRIMARY KEY, opened_at_ms INTEGER);
 CREATE TABLE IF NOT EXISTS contributions (
     round INTEGER, site TEXT, is_accepted INTEGER, is_damped INTEGER, reason TEXT, contribution BLOB,
     PRIMARY KEY (round, site)
@@ -89,6 +93,17 @@ class RoundIndex:
                 _update_late_rows(connection, [row for row in attempts if row[0] < round_number])
                 connection.execute("DELETE FROM rounds WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
                 connection.execute("DELETE FROM contributions WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
+
+    def add_opening(self, round_number: int, opened_at_ms: int) -> None:
+        with self._connect() as connection, connection:
+            connection.execute("INSERT OR REPLACE INTO openings VALUES (?, ?)", (round_number, opened_at_ms))
+            connection.execute("DELETE FROM openings WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
+
+    def get_opening_time(self, round_number: int) -> float | None:
+        """Return the Unix time, or None if this node did not see the round open."""
+        with self._connect() as connection:
+            row = connection.execute("SELECT opened_at_ms FROM openings WHERE round = ?", (round_number,)).fetchone()
+        return None if row is None else float(row[0]) / 1000
 
     def add_attempts(self, attempts: Sequence[RefusedAttempt], listing_round: int) -> None:
         """Add those that missed an ended round. The index holds nothing about the open round ``listing_round``."""

@@ -11,6 +11,7 @@ from aiohttp import BasicAuth, web
 from msgspec.structs import replace
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
 from coframe.node.api.calls import ANY_ROLE, MONITORING_ROLES, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
@@ -96,6 +97,18 @@ class Dashboard:
 
     async def run(self) -> None:
         """Keep the index complete. Only the first worker does so."""
+        await run_until_first(self._index_reports(), self._index_openings())
+
+    async def _index_openings(self) -> None:
+        view, opened_at_ms = self._context.view, 0
+        while True:
+            while self._worker_index or view.state.opened_at_ms in (0, opened_at_ms):  # It is 0 after a restore.
+                await view.changes.wait_for_change(None)
+            opened_at_ms = view.state.opened_at_ms
+            with suppress(CoframeError):
+                await asyncio.to_thread(self._index.add_opening, view.state.round_number, opened_at_ms)
+
+    async def _index_reports(self) -> None:
         while True:
             await asyncio.sleep(INDEX_INTERVAL_S)
             if self._worker_index == 0:
@@ -258,7 +271,8 @@ class Dashboard:
         facts = facts._replace(
             attempts=[*await asyncio.to_thread(self._index.list_refusals, round_number), *facts.attempts]
         )
-        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts)))
+        deadline_s = report.record.deadline_ms / 1000
+        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts), deadline_s))
 
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")

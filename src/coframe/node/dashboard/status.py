@@ -64,6 +64,8 @@ from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.clock import format_time
 
 HIDDEN_SITES = "sites whose names an administrator can see"
+MIN_REPORTED_SKIP_COUNT = 2  # In a row, as in the alert of deploy/prometheus/alerts.yml.
+SWITCH_WARNING = "When the nodes switch, their workers restart, and the dashboard can be unreachable for a minute."
 
 RecordT = TypeVar("RecordT")
 
@@ -123,11 +125,16 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
     settings, was_switching = context.runtime.settings, await is_pool_switching(context.runtime)
     nodes: list[NodeStatus] = []
     replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
-    slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
+    routing = await fetch_routing(control, settings.node_index)
+    # A saturated node can miss one check while its heartbeats arrive.
+    missed = [index for index, (health, _) in enumerate(replies) if health is None and index not in routing.lost_nodes]
+    retried = await asyncio.gather(*(fetch_health_and_release(control, index) for index in missed))
+    for index, reply in zip(missed, retried, strict=True):
+        replies[index] = reply
     keys = await context.runtime.key_store.read_status(settings.node_count)
     uncertified = keys.list_uncertified_nodes()
     for index, (health, release) in enumerate(replies):
-        url, is_slow = settings.get_api_url(index), index in slow_nodes
+        url, is_slow = settings.get_api_url(index), index in routing.slow_nodes
         release = RELEASE if index == settings.node_index else release  # Its core worker may not answer yet.
         if health is None or not health.is_available:
             nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow, release))
@@ -224,7 +231,12 @@ async def read_status(
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
     shown_names = (HIDDEN_SITES,) if hides_sites and recovery.pending_sites else recovery.pending_sites
-    notices += filter(None, [describe_recovery(replace(recovery, pending_sites=shown_names))])
+    notice_sites = {}
+    if (recovery_notice := describe_recovery(replace(recovery, pending_sites=shown_names))) is not None:
+        notice_sites[recovery_notice] = sorted(recovery.pending_sites)
+        notices.append(recovery_notice)
+    skipped_round_count = state.ended_round_number - state.head.round_number
+    notices += _list_skip_notices(skipped_round_count, summary)
     progress_notices += map(_describe_discontinuity, log_state.tail.discontinuities)
     if log_state.is_serving and log_state.awaits_first_sites:
         progress_notices.append(f"No round opens yet: {FIRST_SITES_CAUSE}.")
@@ -236,9 +248,10 @@ async def read_status(
         )
     announcement = describe_pending_announcement(context) if nodes else None
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
-        progress_notices.append(f"A change of the nodes is pending: {step}.")
+        progress_notices.append(f"A change of the nodes is pending: {step}. {SWITCH_WARNING}")
     site_errors = await read_site_errors(context, sites)
-    notices += _list_model_notices(site_errors, hides_sites)
+    notices += (model_notices := _list_model_notices(site_errors, hides_sites))
+    enrolled_names = {site.name for site in sites if site.state in ENROLLED_STATES}
     if report is not None and config is not None:
         if report.get_next_history().stale_episodes == config.validation_digest:
             notices.append(STALE_EPISODES_ADVICE)
@@ -253,7 +266,7 @@ async def read_status(
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
     blobs, spare_count = context.runtime.blobs, None
     if config is not None:
-        round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
+        round_bytes = len(enrolled_names) * get_site_bytes(config)
         available_nodes = [node.index for node in nodes if node.is_available]
         local_bytes = get_local_bytes(config, blobs.options)
         spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, local_bytes)
@@ -269,6 +282,8 @@ async def read_status(
         else:
             absent_sites = [] if hides_sites else live_round.absent_sites
             live_round = replace(live_round, absent_sites=absent_sites, absent_count=len(live_round.absent_sites))
+            if recovery.state != "serving":  # The opening waits for the sites, and not for the schedule.
+                live_round = replace(live_round, next_opening_at_s=None)
     durability = assess_durability(
         nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
     )
@@ -285,17 +300,18 @@ async def read_status(
         notices=notices + progress_notices,
         progress_notices=progress_notices,
         durability=_describe_restart(durability, nodes),
-        skipped_round_count=state.ended_round_number - state.head.round_number,
+        skipped_round_count=skipped_round_count,
         pending_attempts=[] if hides_sites else attempts,
         format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
-        site_errors=summarize_site_errors(site_errors),
+        site_errors=summarize_site_errors(site_errors, enrolled_names),
         recovery=replace(recovery, pending_sites=()) if hides_sites else recovery,
         wrong_results=wrong_results,
         regions=[
             replace(region, round_trips_ms=_measure_round_trips(blobs.peers.health.view, region, node_regions))
             for region in assess_regions(node_regions, signing_nodes, durability.tolerated_failure_count)
         ],
+        notice_sites={} if hides_sites else notice_sites | model_notices,
     )
 
 
@@ -332,15 +348,25 @@ async def read_site_errors(context: ApiContext, members: Sequence[MemberStatus])
     return assess_reports(reports, head) + list_outdated_findings(reports, head)
 
 
-def _list_model_notices(site_errors: Sequence[SiteError], hides_sites: bool = False) -> list[str]:
-    sources = {False: "by the sites' own reports", True: "by the sites' last reports, which score earlier revisions"}
+def _list_skip_notices(skipped_round_count: int, summary: RoundSummary | None) -> list[str]:
+    if skipped_round_count < MIN_REPORTED_SKIP_COUNT or summary is None or summary.skip_reason == Reason.ROUND_LOST:
+        return []
     return [
+        f"The last {skipped_round_count} rounds published no revision, the newest for {summary.skip_reason}. "
+        f"See `coframe pool explain --round {summary.round}`."
+    ]
+
+
+def _list_model_notices(site_errors: Sequence[SiteError], hides_sites: bool = False) -> dict[str, list[str]]:
+    """Return each notice with the sites that it concerns."""
+    sources = {False: "by the sites' own reports", True: "by the sites' last reports, which score earlier revisions"}
+    return {
         f"The model {text.summary} at {HIDDEN_SITES if hides_sites else format_names(names)}, {source}. "
-        f"Remedy: {text.remedy}."
+        f"Remedy: {text.remedy}.": sorted(names)
         for finding, text in FINDING_TEXTS.items()
         for is_outdated, source in sources.items()
         if (names := [item.site for item in site_errors if (item.finding, item.is_outdated) == (finding, is_outdated)])
-    ]
+    }
 
 
 def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes: Sequence[NodeStatus]) -> list[str]:
@@ -363,6 +389,11 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
         ):
             expiry = format_time(node.health.certificate_expires_at_s)
             notices.append(f"A certificate of node {node.index} expires at {expiry}: {RENEWAL_ADVICE}.")
+    if uncertified := [str(node.index) for node in nodes if node.is_available and not node.has_certified_key]:
+        notices.append(
+            f"A node without a certified key serves no site: {', '.join(uncertified)}. With the root key, run `coframe "
+            "pool nodes --wait`, or after a restore `coframe pool reconcile`."
+        )
     if active_count < quorum:
         notices.append(
             f"{active_count} organizations are active and the quorum is {quorum}: no revision can be published."
@@ -414,9 +445,10 @@ async def _read_live_round(
     roster, affiliations = stored_roster.public_keys, stored_roster.affiliations or {}
     accepted = [item.site for item in contributions if item.outcome in ("accepted", "damped", "unused")]
     times = await fetch_round_times(control, context.runtime.settings.node_index)
-    closes_at_ms = next_opening_at_ms = None
+    closes_at_ms = closes_by_ms = next_opening_at_ms = None
     if times is not None and times.round_number == record.round_number:
-        closes_at_ms, next_opening_at_ms = times.closes_at_ms, times.next_opening_at_ms
+        closes_at_ms, closes_by_ms = times.closes_at_ms, times.closes_by_ms
+        next_opening_at_ms = times.next_opening_at_ms
     age_s = time.time() - state.opened_at_ms / 1000
     if not state.opened_at_ms:  # A restore loses the time. The lower bound still shows a pool that opens no round.
         age_s = time.monotonic() - context.view.round_seen_at
@@ -435,6 +467,7 @@ async def _read_live_round(
         absent_sites=sorted(roster.keys() - {item.site for item in contributions}),
         opened_at_s=state.opened_at_ms / 1000,
         closes_at_s=closes_at_ms and closes_at_ms / 1000,
+        closes_by_s=closes_by_ms and closes_by_ms / 1000,
         next_opening_at_s=next_opening_at_ms and next_opening_at_ms / 1000,
         is_skipped=state.phase == "ended" and state.head.round_number != record.round_number,
     )

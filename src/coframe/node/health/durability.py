@@ -76,7 +76,7 @@ def assess_durability(
     lacks_spare = spare_count is not None and spare_count < margin
     margin = min(margin, margin if spare_count is None else spare_count)
     if is_unknown:
-        sentences.append("The nodes are checking their blobs; stop none until then.")
+        sentences.append(f"The nodes are checking their blobs; stop {'no other' if down_count else 'none'} until then.")
     else:
         failures = {0: "no further node failure", 1: "1 more node failure"}.get(margin, f"{margin} more node failures")
         sentences.append(f"The pool survives {failures}.")

@@ -7,13 +7,14 @@ from coframe.storage.clock import get_unix_time_ms
 
 
 def estimate_round_times(state: RoundState, active: ActiveRound | None, opening_delay_s: float | None) -> RoundTimes:
-    closing_s = None
+    closing_s = latest_closing_s = None
     if state.phase == "open" and active is not None and active.record == state.record:
         now = active.clock.get_time()
         closing_s = active.timer.get_closing_time(now) - now
+        latest_closing_s = active.timer.budget.latest_close_ms / 1000 - now
     if opening_delay_s is not None and closing_s is not None:
         opening_delay_s = max(opening_delay_s, closing_s)
-    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, opening_delay_s)))
+    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, latest_closing_s, opening_delay_s)))
 
 
 def _convert_delay(delay_s: float | None) -> int | None:

@@ -94,6 +94,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
                 signatures.run(),
                 guard.run(),
                 dashboard.run(),
+                context.admission.interrupted_uploads.run(),
             )
         finally:
             acceptors.close()
