@@ -7,7 +7,7 @@ from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import STATUS_PATH, PoolStatus
-from tests.node.test_route_guards import read_status, send_head
+from tests.node.test_route_guards import build_header, read_status, send_head
 from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 from tests.support.waiting import wait_until
 
@@ -51,15 +51,16 @@ async def test_upload_of_a_killed_site_is_refused_with_its_progress_unless_it_wa
     async with start_api_pool(tmp_path, tls=False, deadline_ms=4000, extension_ms=0) as pool:
         resumed, killed = await pool.enroll_members("resumed", "killed")
         record, target = await pool.open_round(), "/v1/rounds/1/payload"
-        for client in (resumed, killed):
-            await client.send_commitment(build_commitment(client, record, PAYLOAD))
+        commitments = {client: build_commitment(client, record, PAYLOAD) for client in (resumed, killed)}
+        for client, commitment in commitments.items():
+            await client.send_commitment(commitment)
             claim = RequestClaim(client.credentials.identity.pool_id, "PUT", target, None)
             header = build_authorization(client.credentials.key, claim)
             _, writer = await send_head(pool, "PUT", target, header, PAYLOAD_SIZE)
             writer.write(PAYLOAD[:1000])
             writer.close()
             await wait_until(partial(has_upload_offset, client, 1000), 4)
-        await resumed.submit_payload(build_commitment(resumed, record, PAYLOAD), PAYLOAD)
+        await resumed.submit_payload(commitments[resumed], PAYLOAD)
 
         async def list_attempts():
             return (await pool.administrator.request("GET", STATUS_PATH, PoolStatus)).pending_attempts
@@ -69,3 +70,14 @@ async def test_upload_of_a_killed_site_is_refused_with_its_progress_unless_it_wa
         assert (attempt.participant, attempt.round_number, attempt.refusal.reason) == ("killed", 1, Reason.LATE)
         pattern = rf"with 1000 of {PAYLOAD_SIZE} bytes received: .* to ([0-9.]+) s after .* the deadline was 4 s"
         assert float(re.search(pattern, attempt.refusal.message)[1]) < 4
+
+
+async def test_timeout_of_a_partial_answer_gives_the_received_bytes(tmp_path):
+    async with start_api_pool(tmp_path, tls=False, challenge_timeout_ms=2000) as pool:
+        (slow,) = await pool.enroll_members("slow")
+        record, target, answer = await pool.open_round(), "/v1/rounds/1/answers/0", bytes(2000)
+        await slow.submit_payload(build_commitment(slow, record, PAYLOAD), PAYLOAD)
+        _, writer = await send_head(pool, "PUT", target, build_header(slow, "PUT", target, answer), len(answer))
+        writer.write(answer[:700])
+        refusal = (await pool.wait_for_outcome(slow, 1)).submission.verdict.refusal
+        assert refusal.reason is Reason.AUDIT_TIMEOUT and "700 bytes of that answer had arrived" in refusal.message

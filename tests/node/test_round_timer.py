@@ -9,6 +9,7 @@ from coframe.concurrency.timing import FAILOVER_S
 from coframe.formats.budget import compute_round_budget, describe_shortening, fit_round_policy
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state.ledger import Slot
+from coframe.node.transfers import AnswerProgress
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason
@@ -347,3 +348,18 @@ def test_delay_of_an_earlier_step_is_given_back_only_once(timer):
     timer.record_slot(SAVED, 95)
     timer.record_transfers(0, {"slow": 15_000}, 112)
     assert list_reasons(timer, 115) == [Reason.AUDIT_TIMEOUT]
+
+
+def test_audit_timeout_gives_the_limit_in_force_and_the_received_bytes():
+    timer = create_timer(create_config(POLICY))
+    for participant in ("slow", "silent"):
+        timer.record_slot(create_slot(participant, node_index=0, answers=(ANSWER,)), 10)
+    timer.record_transfers(0, {"slow": 0}, 55)
+    timer.record_answers({"slow": AnswerProgress(1, 700_000), "silent": AnswerProgress(0, 999)})
+    assert [
+        refusal.message.removeprefix("challenge 2 of 3 was not answered ") for _, refusal in timer.list_timed_out(55)
+    ] == [
+        f"within the limit of {limit_s} s: the site had taken 45.0 s since the receipt, and {size} bytes of that "
+        "answer had arrived"
+        for limit_s, size in ((40, 700_000), (20, 0))
+    ]

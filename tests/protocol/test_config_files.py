@@ -1,4 +1,5 @@
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import pytest
@@ -81,3 +82,25 @@ def test_path_of_an_unknown_user_is_kept():
     assert convert_config({"data": "~no-such-user/a"}, dict[str, Path], "site.toml") == {
         "data": Path("~no-such-user/a")
     }
+
+
+class Selection(msgspec.Struct):
+    access: Literal["open", "restricted"] | None = None
+    episodes: tuple[str, ...] = ()
+
+
+def test_choice_ignores_letter_case_and_one_text_is_a_list() -> None:
+    assert convert_config({"access": "OPEN ", "episodes": "3*"}, Selection, "file") == Selection("open", ("3*",))
+
+
+@pytest.mark.parametrize(
+    ("table", "expected"),
+    [
+        ({"access": ""}, "file: access is '', expected one of: open, restricted"),
+        ({"episodes": "28, 29"}, """file: episodes is '28, 29', expected a list such as ["28", "29"]"""),
+    ],
+)
+def test_wrong_text_gets_the_expected_form(table: dict[str, str], expected: str) -> None:
+    with pytest.raises(ConfigError) as error:
+        convert_config(table, Selection, "file")
+    assert str(error.value) == expected

@@ -5,6 +5,8 @@ import math
 import time
 from collections.abc import Iterable
 
+from msgspec import field
+
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import (
     FAILOVER_S,
@@ -20,6 +22,11 @@ from coframe.storage.blobs.health import PeerHealth
 
 WORKER_REPORT_PATH = "/worker-report"
 CORE_WORKER_INDEX = MAX_INTEGER
+
+
+class AnswerProgress(Message, frozen=True):
+    exchange_index: Count
+    received_size: Count  # Including the request's offset.
 
 
 class WorkerReport(Message, frozen=True):
@@ -38,6 +45,7 @@ class WorkerReport(Message, frozen=True):
     suspected_nodes: tuple[Count, ...] = ()  # Evidence for the failure detector of the worker's node, like the rates.
     rates_bytes_per_s: tuple[tuple[Count, Count], ...] = ()  # With the node index: a message's dict keys are strings.
     pause_ms: Count = 0  # The worker is quiet, and its next report is due this much later than usual.
+    answers: dict[str, AnswerProgress] = field(default_factory=dict)  # By site. Only a timeout's message uses it.
 
 
 class ReportSender:

@@ -1,10 +1,11 @@
 """The one loader for TOML files that people write: workloads, and node, pool and site settings."""
 
 import difflib
+import json
 import os
 import re
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -56,11 +57,13 @@ def load_config(path: Path, config_type: type[T]) -> T:
 
 def convert_config(table: dict[str, Any], config_type: type[T], source: str) -> T:
     """Validate ``table`` as ``load_config`` does. ``source`` starts each error message."""
-    if problems := list(_find_unknown_keys(table, inspect.type_info(config_type), "")):
+    problems: list[str] = []
+    normalized = _normalize_value(table, inspect.type_info(config_type), "", problems)
+    if problems:
         raise ConfigError(f"{source}: {describe_unknown_version(table) or '; '.join(problems)}")
     try:
         # strict=False accepts a quoted number and a whole number that is written as 10.0.
-        return msgspec.convert(table, config_type, strict=False, dec_hook=_decode_path)
+        return msgspec.convert(normalized, config_type, strict=False, dec_hook=_decode_path)
     except msgspec.ValidationError as error:
         raise ConfigError(f"{source}: {describe_unknown_version(table) or str(error).replace('`$.', '`')}") from error
 
@@ -108,17 +111,45 @@ def _describe_unknown_key(key: str, field_types: dict[str, inspect.Type], prefix
     return f"unknown key {prefix + key!r}, {suggest_nearest(key, field_types)}"
 
 
-def _find_unknown_keys(value: object, info: inspect.Type, prefix: str) -> Iterator[str]:
-    for alternative in list_alternatives(info):
+def _list_choices(info: inspect.Type) -> list[str]:
+    if isinstance(info, inspect.EnumType):
+        return [item.value for item in info.cls if isinstance(item.value, str)]
+    return [item for item in info.values if isinstance(item, str)] if isinstance(info, inspect.LiteralType) else []
+
+
+def _normalize_text(text: str, alternatives: list[inspect.Type], key: str, problems: list[str]) -> object:
+    """Ignore the letter case of a choice, and read one text as a list of one."""
+    choices = [choice for alternative in alternatives for choice in _list_choices(alternative)]
+    if matches := [choice for choice in choices if choice.casefold() == text.strip().casefold()]:
+        return matches[0]
+    types = [item for item in alternatives if not isinstance(item, inspect.NoneType)]
+    if choices and all(map(_list_choices, types)):
+        problems.append(f"{key} is {text!r}, {suggest_nearest(text, choices)}")
+    elif text and types and all(isinstance(item, inspect.VarTupleType | inspect.ListType) for item in types):
+        if "," not in text:
+            return [text]
+        items = json.dumps([item.strip() for item in text.split(",")], ensure_ascii=False)
+        problems.append(f"{key} is {text!r}, expected a list such as {items}")
+    return text
+
+
+def _normalize_value(value: object, info: inspect.Type, prefix: str, problems: list[str]) -> object:
+    """Return ``value`` as msgspec expects it. Each unknown key or choice in it is appended to ``problems``."""
+    alternatives, name = list_alternatives(info), prefix.removesuffix(".")
+    if isinstance(value, str):
+        return _normalize_text(value, alternatives, name, problems)
+    for alternative in alternatives:
         if isinstance(value, list) and isinstance(alternative, inspect.CollectionType):
-            for index, item in enumerate(value):
-                yield from _find_unknown_keys(item, alternative.item_type, f"{prefix.removesuffix('.')}[{index}].")
-        elif isinstance(value, dict) and isinstance(alternative, inspect.DictType):
-            for key, item in value.items():
-                yield from _find_unknown_keys(item, alternative.value_type, f"{prefix}{key}.")
-        elif isinstance(value, dict) and (field_types := _get_field_types(alternative, value)) is not None:
-            for key, item in value.items():
-                if key in field_types:
-                    yield from _find_unknown_keys(item, field_types[key], f"{prefix}{key}.")
-                else:
-                    yield _describe_unknown_key(key, field_types, prefix)
+            item_type = alternative.item_type
+            return [_normalize_value(item, item_type, f"{name}[{i}].", problems) for i, item in enumerate(value)]
+        if isinstance(value, dict) and isinstance(alternative, inspect.DictType):
+            item_type = alternative.value_type
+            return {key: _normalize_value(item, item_type, f"{prefix}{key}.", problems) for key, item in value.items()}
+        if isinstance(value, dict) and (field_types := _get_field_types(alternative, value)) is not None:
+            problems += [_describe_unknown_key(key, field_types, prefix) for key in value if key not in field_types]
+            return {
+                key: _normalize_value(item, field_types[key], f"{prefix}{key}.", problems)
+                for key, item in value.items()
+                if key in field_types
+            }
+    return value

@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -19,7 +19,7 @@ from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.model.imported_model import ImportedModel
 from coframe.model.widening import check_widening
 from coframe.node.settings import NodeOptions
-from coframe.protocol.config_files import ConfigError, convert_config, read_toml, suggest_nearest
+from coframe.protocol.config_files import ConfigError, convert_config, read_toml
 from coframe.protocol.encoding import FORMAT_VERSION, Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
@@ -40,7 +40,7 @@ class PoolPlan(Message, frozen=True):
     hosts: tuple[str, ...] = ()
     regions: tuple[str, ...] = ()  # One for each node. By default, each node is its own region.
     tls: bool = True
-    preset: str = "small"
+    preset: Literal["small", "full", "large"] = "small"
     model: ModelConfig | None = None  # Instead of the preset.
     from_model: Path | None = None  # An export with the stem and the first weights. A wider model widens them.
     public_logs: Path | None = None
@@ -62,8 +62,6 @@ class PoolPlan(Message, frozen=True):
     audit: dict[str, Any] = msgspec.field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        if self.preset not in MODEL_PRESETS:
-            raise ValueError(f"unknown preset {self.preset!r}, {suggest_nearest(self.preset, MODEL_PRESETS)}")
         if self.public_logs is None and self.logs != LogOptions():
             raise ValueError("log options are set, but public_logs is not")
         for key in _PATH_KEYS:

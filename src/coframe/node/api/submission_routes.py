@@ -8,6 +8,7 @@ from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.rounds.ending import abort_round
+from coframe.node.transfers import AnswerProgress
 from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
@@ -64,7 +65,8 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
     _, public_key, request_signature, _ = call.request.headers["Authorization"].split()
     signature, body = AnswerSignature(public_key, request_signature, call.request.raw_path), RequestBody(call.request)
     signature.check_target(round_number, exchange_index)
-    with call.context.transfers.track_transfer(call.request, member.name, round_number, body, is_audit=True):
+    answer = AnswerProgress(exchange_index, offset := call.get_count("offset", 0))
+    with call.context.transfers.track_transfer(call.request, member.name, round_number, body, True, answer):
         return await call.context.admission.record_answer(
             member.name,
             round_number,
@@ -73,7 +75,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
             signature,
             call.require_body_size,
             body,
-            call.get_count("offset", 0),
+            offset,
         )
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import structlog
 from aiohttp import web
+from msgspec.structs import replace
 
 from coframe.concurrency.intervals import IntervalUnion
 from coframe.concurrency.ticks import get_tick_delay
@@ -26,7 +27,7 @@ from coframe.node.api.request_waits import REQUEST_WAITS, RequestWaits
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import ReportSender, WorkerReport
+from coframe.node.transfers import AnswerProgress, ReportSender, WorkerReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.file_io import get_oldest_operation_id
 from coframe.storage.blobs.health import PeerHealth
@@ -62,6 +63,7 @@ class _Transfer:
     started_at: float
     body: RequestBody | None
     interim_replies: InterimReplies
+    answer: AnswerProgress | None  # At the start of the request.
     waits: RequestWaits = field(default_factory=RequestWaits)
 
 
@@ -108,6 +110,7 @@ class TransferMonitor:
         round_number: int,
         body: RequestBody | None = None,
         is_audit: bool = False,
+        answer: AnswerProgress | None = None,
     ) -> Iterator[None]:
         """With ``is_audit``, a failure of the node also costs the site its backoff.
 
@@ -115,7 +118,7 @@ class TransferMonitor:
         """
         now, key = time.monotonic(), (participant, round_number)
         site = self._active_sites[key] = self._sites.setdefault(key, _SiteDelay(round_number))
-        transfer = _Transfer(now, body, InterimReplies(request, now))
+        transfer = _Transfer(now, body, InterimReplies(request, now), answer)
         site.credit_backoff(now)
         site.failed_at = None
         site.transfers.add(transfer)
@@ -170,6 +173,7 @@ class TransferMonitor:
                 suspected_nodes=tuple(self._health.unreported_suspicions),
                 rates_bytes_per_s=tuple(self._health.take_rates().items()),
                 pause_ms=round(1000 * pause_s),
+                answers=self._collect_answers(),
             )
             self._has_failed = False
             self._sender.send_report(report, range(self._settings.node_count) if is_active else [node_index])
@@ -178,6 +182,14 @@ class TransferMonitor:
         if round_number != self._round_number:
             self._round_number = round_number
             self._sites = {key: site for key, site in self._sites.items() if key in self._active_sites}
+
+    def _collect_answers(self) -> dict[str, AnswerProgress]:
+        return {
+            participant: replace(item.answer, received_size=item.answer.received_size + item.body.received_size)
+            for (participant, round_number), site in self._active_sites.items()
+            for item in site.transfers
+            if round_number == self._round_number and item.answer is not None and item.body is not None
+        }
 
     def _collect_delays(self) -> dict[str, int]:
         delays_ms: dict[str, int] = {}

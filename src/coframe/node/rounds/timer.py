@@ -13,6 +13,7 @@ from typing import NamedTuple
 from coframe.concurrency.intervals import IntervalUnion
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.node.state.ledger import Slot
+from coframe.node.transfers import AnswerProgress
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Affiliation
@@ -56,9 +57,18 @@ class _Step:
     transfers: dict[tuple[int, int], _Transfer] = field(default_factory=dict)  # By node and worker index.
     outages: IntervalUnion = field(default_factory=IntervalUnion)  # The site's own, in service time.
     missed_s: float = 0.0  # The round time since ``audit_started_at`` that this node took from other nodes.
+    received_size: int = 0  # Of the answer.
 
     def is_in_transfer(self, now: float) -> bool:
         return any(now - transfer.reported_at <= REPORT_LIFETIME_S for transfer in self.transfers.values())
+
+
+def _build_audit_timeout(subject: str, step: _Step, site_time_s: float, limit_s: float) -> Refusal:
+    return Refusal(
+        Reason.AUDIT_TIMEOUT,
+        f"{subject} within the limit of {limit_s:g} s: the site had taken {step.earlier_site_time_s + site_time_s:.1f} "
+        f"s since the receipt, and {step.received_size} bytes of that answer had arrived",
+    )
 
 
 class RoundTimer:
@@ -118,6 +128,11 @@ class RoundTimer:
                     start_s = max(now - increase_s, transfer.credited_until)
                     transfer.delay_s, transfer.credited_until = transfer.delay_s + increase_s, start_s + increase_s
                     self._record_outage(ServiceOutage(start_s, transfer.credited_until, participant))
+
+    def record_answers(self, answers: Mapping[str, AnswerProgress]) -> None:
+        for participant, answer in answers.items():
+            if (step := self._challenges.get(participant)) and len(step.slot.answers) == answer.exchange_index:
+                step.received_size = max(step.received_size, answer.received_size)
 
     def record_disturbance(self, now: float) -> None:
         """Some node is failing now, so any site may need ``FAILOVER_S`` to reach another."""
@@ -193,12 +208,12 @@ class RoundTimer:
         # An answer that is arriving may be a second attempt, after a fault that only the site could see.
         limit_s = timeout_s * (2 if step.is_in_transfer(now) else 1)
         if step.earlier_site_time_s + site_time_s >= limit_s:
-            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms of the receipt")
+            return _build_audit_timeout(subject, step, site_time_s, limit_s)
         if not is_cut_off:
             return None
         # Otherwise a forger could run into the cutoff on purpose, and abandon its last challenge at no cost.
         if step.earlier_site_time_s + site_time_s >= timeout_s:
-            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms of the receipt")
+            return _build_audit_timeout(subject, step, site_time_s, timeout_s)
         return Refusal(
             Reason.ROUND_TIMEOUT,
             f"{subject} when the round's audits ended, {self.budget.audit_cutoff_ms} ms after its opening; "

@@ -189,6 +189,7 @@ class CoreWorker:
         now = active.clock.get_time()
         if report.round_number == active.record.round_number:
             active.timer.record_transfers(report.node_index, report.delays_ms, now, report.worker_index, report.run_id)
+            active.timer.record_answers(report.answers)
         for worker_index in report.lost_workers:
             active.timer.record_node_loss(report.node_index, now, worker_index)
         if report.is_stalled:
