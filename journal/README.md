@@ -33,4 +33,4 @@ current workloads.
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [what a delta costs it](metadata-cost.md), [restoring a backup](restore.md), [changing the node count](node-changes.md), [its votes and their exhaustive search](membership-search.md), [operators' mistakes](operator-mistakes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [deterministic simulation](deterministic-simulation.md), [losing three of seven nodes](node-loss.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
 | Speed | [Whole rounds](round-benchmarks.md), [the compact delta](compact-delta.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md), [a node's memory](node-memory.md), [the API workers and etcd](api-worker-cost.md) |
-| Administration | [Ranking the causes of a regression](explain.md), [the dashboard](dashboard.md), [command times](command-times.md) and [their table for 0.1.0](command-times-0.1.0.md) |
+| Administration | [Ranking the causes of a regression](explain.md), [the dashboard](dashboard.md), [a walkthrough with the manual alone](manual-walkthrough.md), [command times](command-times.md) and [their table for 0.1.0](command-times-0.1.0.md) |

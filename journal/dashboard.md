@@ -70,3 +70,18 @@ revisions, on a 32-core AMD EPYC that other jobs keep busy. Each cell has the me
 
 The cache for that pool takes 134 MB, and rebuilds in the background in 97 to 108 s. The overview waits up to 4 s for a node that
 accepts connections but does not answer.
+
+## The faults of 0.4.0, fixed in 0.5.0
+
+| Fault | Cause | Fix, and what lost |
+|---|---|---|
+| A slow site's timeout read as a silent one's | The timer knew that an answer was arriving, but not its size, and its message named the undoubled limit. | Worker reports carry each answer's progress with its exchange index; without the index, a late report of one answer counts for the next. Two regions still agree, because the second signs the first one's message. |
+| A regression was lost in the noise | Each round has another sample, and the charts left skipped rounds out. | A chart of the change on one sample, with markers. The axis stays in rounds, since a skipped round has no revision; the tooltip has both. |
+| One missed health check was red | One request decided. | A node that the failure detector has not lost is asked twice. Trusting the detector alone would show a killed node as healthy for 2 s. |
+| A killed site's upload had no byte count | Only a request after the close recorded one. | `InterruptedUploads` records it after the close. A write at each disconnect would add hundreds of writes to a region's loss, and would show a resumed upload as refused. |
+| No opening time | No report has one, and adding it would change the format. | Each node keeps the times that it sees in its round index. A node that was down shows none. |
+| "No site reported" on old rounds | A report holds eight scores. | `expired_sites` |
+| "6 of 4" | Reissued sites counted as reporting, but not as enrolled. | They keep their findings, and do not count. |
+| "Closes by" moved | It was the estimate without credits. | `closes_by_s` is the budget's latest close. |
+
+The browser test of the password prompt first hung: a classic or CDP navigation blocks the driver that must answer the prompt. A BiDi navigation does not.

@@ -21,7 +21,7 @@ from tests.administration.browser import log_in, open_browser
 IMAGE_PATH = Path(__file__).parents[2] / "docs" / "images" / "dashboard.png"
 BEHAVIORS = {"rotated_frame": 5, "poisoned_data": 2, "random_delta": 1, "sheared_frame": 1}
 WORKLOAD = {
-    "pool": {"node_count": 3, "quorum": 10},
+    "pool": {"node_count": 3, "regions": ["eu", "us", "asia"], "quorum": 10, "local_steps": 100, "deadline_s": 600},
     "run": {"participant_count": 20, "round_count": 16},
     "group": [{"behavior": behavior, "count": count} for behavior, count in BEHAVIORS.items()],
 }

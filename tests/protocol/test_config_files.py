@@ -96,7 +96,7 @@ def test_choice_ignores_letter_case_and_one_text_is_a_list() -> None:
 @pytest.mark.parametrize(
     ("table", "expected"),
     [
-        ({"access": ""}, "file: access is '', expected one of: open, restricted"),
+        ({"access": ""}, "file: unknown value '' of access, expected one of: open, restricted"),
         ({"episodes": "28, 29"}, """file: episodes is '28, 29', expected a list such as ["28", "29"]"""),
     ],
 )

@@ -124,7 +124,7 @@ def _normalize_text(text: str, alternatives: list[inspect.Type], key: str, probl
         return matches[0]
     types = [item for item in alternatives if not isinstance(item, inspect.NoneType)]
     if choices and all(map(_list_choices, types)):
-        problems.append(f"{key} is {text!r}, {suggest_nearest(text, choices)}")
+        problems.append(f"unknown value {text!r} of {key}, {suggest_nearest(text, choices)}")
     elif text and types and all(isinstance(item, inspect.VarTupleType | inspect.ListType) for item in types):
         if "," not in text:
             return [text]
