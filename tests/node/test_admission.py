@@ -44,7 +44,7 @@ async def test_sender_counts_toward_the_backlog_after_it_has_passed_its_permit_o
         return_value=(None, Slot(SigningKey.generate().sign_message(commitment)))
     )
     with pytest.raises(ConnectionResetError):
-        await admission.save_payload("site", 1, 0, 1, SimpleNamespace(read_into=None))
+        await admission.save_payload("site", 1, 0, 1, SimpleNamespace(read_into=None, received_size=0))
     assert (counts, admission.count_payloads()) == ([1], 0)
 
 
