@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -100,6 +101,9 @@ class SimulatedBlobStore:
             raise AbsentFromMajorityError(f"a majority lacks blob {blob.digest}")
         raise UnavailableError(f"no reachable node has blob {blob.digest}")
 
+    async def get_submissions(self, blobs: Sequence[BlobRef]) -> list[memoryview]:
+        return await asyncio.gather(*map(self.get, blobs))
+
     async def get_local_path(self, blob: BlobRef) -> None:
         await self.get(blob)
 
@@ -131,7 +135,7 @@ class SimulatedBlobStore:
         mirrors = [node.uploads.get(MIRROR_PREFIX + upload_id, b"") for node in nodes]
         return max([self._host.uploads.get(upload_id, b""), *mirrors], key=len)
 
-    async def release(self, blob: BlobRef) -> None:
+    async def release(self, *blobs: BlobRef) -> None:
         pass
 
     async def has_capacity(self, byte_count: int, local_bytes: int = 0) -> bool:

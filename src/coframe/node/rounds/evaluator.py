@@ -131,7 +131,7 @@ class Evaluator:
             self._gate_verdicts.pop(participant, None)
             self._retained.pop(participant, None)
             if slot.node_index == self._peers.node_index:
-                start_task(self._release_blobs(slot))
+                start_task(self._blobs.release(slot.commitment.message.payload, *slot.answers))
         if is_requested or participant in self._table.unverified:
             self._requested.add(participant)
         self._queue_slot(participant, is_requested)
@@ -140,10 +140,6 @@ class Evaluator:
             self._needs_self_test = False
             if self._peers.node_index not in self._checkers.nodes and participant not in self._requested:
                 start_task(self._run_self_test(slot))
-
-    async def _release_blobs(self, slot: Slot) -> None:
-        for blob in (slot.commitment.message.payload, *slot.answers):
-            await self._blobs.release(blob)
 
     def _queue_pending_slots(self) -> None:
         for participant, slot in self._table.slots.items():
@@ -249,16 +245,14 @@ class Evaluator:
 
     async def _read_blobs(self, slot: Slot, payload: Bytes | None = None) -> tuple[Bytes, Sequence[Bytes]]:
         if payload is not None:
-            return payload, await asyncio.gather(*map(self._blobs.get, slot.answers))
-        payload, *answers = await asyncio.gather(
-            *map(self._blobs.get, (slot.commitment.message.payload, *slot.answers))
-        )
+            return payload, await self._blobs.get_submissions(slot.answers)
+        payload, *answers = await self._blobs.get_submissions([slot.commitment.message.payload, *slot.answers])
         return payload, answers
 
     async def _evaluate_gates(self, participant: str) -> None:
         commitment, cache = self._table.slots[participant].commitment.message, DecodingCache()
         try:
-            payload = await self._blobs.get(commitment.payload)
+            (payload,) = await self._blobs.get_submissions([commitment.payload])
             async with self._threads, self._accumulator.reserve_memory(EVALUATION_BYTES_PER_WEIGHT):
                 await self._accumulator.wait_for_additions()
                 if not self._table.slots[participant].is_answered and self._is_needed(participant):

@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 from coframe.concurrency.timing import MIN_REQUEST_LAG_S
@@ -15,7 +15,7 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.health import MIN_LINK_BYTES_PER_S
-from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece, count_stripes
+from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import FindPieces, ReadChunk, Reply
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.scheduling import run_tasks
@@ -35,9 +35,12 @@ class AbsentFromMajorityError(MissingPiecesError):
     """A majority has answered, and none of it has a piece. Only a node that has not answered can have one."""
 
 
-async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
-    """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
-    if (data := await _complete_local_shard(peers, blob)) is not None:
+async def fetch_blob(peers: PeerGroup, blob: BlobRef, local_codes: Sequence[int] | None = None) -> memoryview:
+    """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece.
+
+    ``local_codes`` is a recent result of ``PieceDirectory.list_codes``, and saves that call.
+    """
+    if (data := await _complete_local_shard(peers, blob, local_codes)) is not None:
         return data
     # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
     # and finds pieces that repair has recoded meanwhile.
@@ -54,8 +57,7 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
         mismatch_count = 0
         for piece, nodes in attempts:
             with suppress(RefusalError):
-                data = await _Download(peers, piece, nodes, unknown_nodes).read_blob()
-                if await run_compute_task(hash_bytes, data) == blob.digest:
+                if (data := await _Download(peers, piece, nodes, unknown_nodes).read_blob()) is not None:
                     return data
                 mismatch_count += 1
     if len(replies) == len(peers.readable_nodes) and 0 < mismatch_count == len(attempts):
@@ -69,18 +71,17 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     )
 
 
-async def _complete_local_shard(peers: PeerGroup, blob: BlobRef) -> memoryview | None:
+async def _complete_local_shard(peers: PeerGroup, blob: BlobRef, codes: Sequence[int] | None) -> memoryview | None:
     """If this node has a shard, the others usually have theirs. A query of all nodes would cost more than the read."""
     if blob.kind is not BlobKind.SUBMISSION or blob.size < MIN_CODED_SIZE:
         return None
-    replies = await peers.query_nodes(FindPieces(blob), [peers.node_index], timeout_s=MIN_REQUEST_LAG_S)
-    pieces = list(_list_holders(replies))
-    if len(pieces) == 1 and not pieces[0].is_full_copy:
+    if codes is None:
+        replies = await peers.query_nodes(FindPieces(blob), [peers.node_index], timeout_s=MIN_REQUEST_LAG_S)
+        codes = [piece.data_shard_count for piece in _list_holders(replies)]
+    if len(codes) == 1 and codes[0] != FULL_COPY:
         with suppress(RefusalError):
             others = set(peers.readable_nodes) - {peers.node_index}
-            data = await _Download(peers, pieces[0], {peers.node_index}, others).read_blob()
-            if await run_compute_task(hash_bytes, data) == blob.digest:
-                return data
+            return await _Download(peers, Piece(blob, codes[0]), {peers.node_index}, others).read_blob()
     return None
 
 
@@ -111,19 +112,26 @@ class _Download:
         self._candidates = holders | unknown_nodes
         self._overdue_nodes: set[int] = set()
 
-    async def read_blob(self) -> memoryview:
-        data = allocate_buffer(self._piece.size * self._piece.data_shard_count)
-        stripe_indices = iter(range(count_stripes(self._piece.blob)))
-        await run_tasks(self._read_stripes(data, stripe_indices) for _ in range(CONCURRENT_STRIPE_COUNT))
-        return data[: self._piece.blob.size]
+    async def read_blob(self) -> memoryview | None:
+        """Return None if the pieces decode to another hash."""
+        blob, data = self._piece.blob, allocate_buffer(self._piece.size * self._piece.data_shard_count)
+
+        def decode_and_hash(chunks: dict[int, memoryview]) -> str:
+            decode_chunks(data, chunks)
+            return hash_bytes(data[: blob.size])
+
+        if (stripe_count := count_stripes(blob)) == 1:
+            digest = await run_compute_task(decode_and_hash, await self._read_chunks(0))
+        else:
+            stripe_indices = iter(range(stripe_count))
+            await run_tasks(self._read_stripes(data, stripe_indices) for _ in range(CONCURRENT_STRIPE_COUNT))
+            digest = await run_compute_task(hash_bytes, data[: blob.size])
+        return data[: blob.size] if digest == blob.digest else None
 
     async def _read_stripes(self, data: memoryview, stripe_indices: Iterator[int]) -> None:
         for stripe_index in stripe_indices:
-            chunks = await self._read_chunks(stripe_index)
-            if self._piece.is_full_copy:
-                chunks = {0: chunks.popitem()[1]}
             stripe = data[stripe_index * STRIPE_SIZE : (stripe_index + 1) * STRIPE_SIZE]
-            await run_compute_task(decode_chunks, stripe, chunks)
+            await run_compute_task(decode_chunks, stripe, await self._read_chunks(stripe_index))
 
     async def _read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
         required_count, started_at = self._piece.data_shard_count, time.monotonic()
@@ -153,7 +161,8 @@ class _Download:
         finally:
             for read in reads:
                 read.cancel()
-        return dict(list(chunks.items())[:required_count])
+        items = list(chunks.items())[:required_count]
+        return {0: items[0][1]} if self._piece.is_full_copy else dict(items)
 
     def _rank_node(self, node_index: int) -> tuple[float, ...]:
         """A near node that has not answered yet comes before a distant holder."""

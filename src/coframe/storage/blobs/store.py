@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -25,6 +25,7 @@ from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOption
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.placement import REGIONAL_SIZE_FACTOR, has_distant_regions, has_regional_write
 from coframe.storage.blobs.replication import Replication, Replicator
+from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.segment_exchange import SegmentExchange
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.shared_reader import SharedReader
@@ -126,6 +127,23 @@ class BlobStore:
                     await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data, False)
         return data.toreadonly()
 
+    async def get_submissions(self, blobs: Sequence[BlobRef]) -> list[memoryview]:
+        """Like ``get`` for each of the payloads and answers in ``blobs``, with one thread call for the local reads."""
+
+        def read_or_list_codes(blob: BlobRef) -> memoryview | list[int] | None:
+            with suppress(OSError):
+                return self.directory.list_codes(blob) if (data := self._read_local_blob(blob)) is None else data
+            return None
+
+        results = await run_disk_task(lambda: dict(zip(blobs, map(read_or_list_codes, blobs), strict=True)))
+        contents = {blob: result for blob, result in results.items() if isinstance(result, memoryview)}
+
+        async def fetch_content(blob: BlobRef, local_codes: list[int] | None) -> None:
+            contents[blob], _ = await self._fetch_blob(blob, local_codes=local_codes)
+
+        await run_tasks(fetch_content(blob, codes) for blob, codes in results.items() if not isinstance(codes, memoryview))
+        return [contents[blob].toreadonly() for blob in blobs]
+
     async def get_local_path(self, blob: BlobRef) -> Path:
         """Return a verified file with the content. Concurrent calls share one check, and one fetch if it is needed."""
         await self._share_full_copy(blob, is_required=True)
@@ -181,10 +199,10 @@ class BlobStore:
         upload_key, piece = hash_bytes(upload_id.encode()), self._choose_piece(blob)
         await UploadStream(self._receiver, upload_key, piece, offset, read_body, permit, may_use_reserve).run()
 
-    async def release(self, blob: BlobRef) -> None:
-        """Drop this node's working copy of a payload or an answer, if it has one."""
+    async def release(self, *blobs: BlobRef) -> None:
+        """Drop this node's working copies of the payloads and answers in ``blobs``, if it has any."""
         with suppress(RefusalError):
-            await run_compute_task(self.working_copies.release, blob)
+            await run_compute_task(self.working_copies.release, *blobs)
 
     async def has_capacity(self, byte_count: int, local_bytes: int = 0) -> bool:
         """Return whether the reachable nodes can store ``byte_count`` bytes of submissions outside their reserves.
@@ -241,10 +259,12 @@ class BlobStore:
         """Return the piece with the most data shards that a write of ``blob`` may use."""
         return self.get_at_rest_piece(blob) if self.options.redundancy is Redundancy.CODED else Piece(blob, FULL_COPY)
 
-    async def _fetch_blob(self, blob: BlobRef, may_rebuild: bool = True) -> tuple[memoryview, bool]:
+    async def _fetch_blob(
+        self, blob: BlobRef, may_rebuild: bool = True, local_codes: Sequence[int] | None = None
+    ) -> tuple[memoryview, bool]:
         """Also return whether only the archive has the blob."""
         try:
-            return await fetch_blob(self.peers, blob), False
+            return await fetch_blob(self.peers, blob, local_codes), False
         except RefusalError as fetch_error:
             error = fetch_error
         if may_rebuild and blob.kind is BlobKind.REVISION:

@@ -143,8 +143,10 @@ class WorkingCopies:
                 return data
         return None
 
-    def release(self, blob: BlobRef) -> None:
-        self._remove_directory(self._get_complete_directory(blob))
+    def release(self, *blobs: BlobRef) -> None:
+        for directory in map(self._get_complete_directory, blobs):
+            if os.access(directory, os.F_OK):
+                self._remove_directory(directory)
 
     def collect_ended_rounds(self, last_ended_round: int) -> None:
         shutil.rmtree(self._directory.with_name(_OBSOLETE_DIRECTORY_NAME), ignore_errors=True)
