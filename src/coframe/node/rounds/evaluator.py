@@ -1,8 +1,8 @@
 """Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
 Near the round's close, a thread without a fully answered delta runs the gates on one that its site is still answering
-for, which leaves only the audit. Earlier that would shorten nothing. The decoded delta stays in memory for the audit
-if there is room, and is otherwise decoded again.
+for, which leaves only the audit. Earlier that would shorten nothing. The payload stays in memory for the audit if there
+is room. Its codes stay only if those of all deltas fit, because a second decoding costs less than a second fetch.
 """
 
 import asyncio
@@ -266,8 +266,10 @@ class Evaluator:
             logger.info("gates_postponed", participant=participant, error=repr(error))
             return
         slot, size = self._table.slots[participant], len(payload) + self._accumulator.partial_sum.parameter_count
-        if slot.is_pending and (slot.is_answered or (len(self._retained) + 1) * size <= MAX_RETAINED_BYTES):
+        if slot.is_pending and (slot.is_answered or len(self._table.slots) * size <= MAX_RETAINED_BYTES):
             self._retained[participant] = payload, cache
+        elif slot.is_pending and (len(self._retained) + 1) * len(payload) <= MAX_RETAINED_BYTES:
+            self._retained[participant] = payload, DecodingCache()
 
     async def _evaluate_slot(self, participant: str) -> None:
         started_at, (payload, cache) = time.monotonic(), self._retained.pop(participant, (None, None))
