@@ -21,6 +21,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece, count_stripes
+from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.segment_exchange import Mirror, SegmentExchange
@@ -232,14 +233,20 @@ class UploadStream:
         )
         replication.mark_verified(is_in_memory=True)
         try:
-            # This node's piece of a small blob is a full copy.
-            await run_tasks([replication.run(), *([store_working_copy()] if blob.size >= MIN_CODED_SIZE else [])])
+            await run_tasks([replication.run(), *([store_working_copy()] if self._needs_working_copy() else [])])
         except RefusalError as error:
             if error.reason is Reason.UNAVAILABLE:
                 with suppress(RefusalError):
                     await self._store_segment(content)
             raise
         return True
+
+    def _needs_working_copy(self) -> bool:
+        """The evaluators have full copies of a small blob. A node that takes over reads near pieces quickly."""
+        peers = self._receiver.replicator.peers
+        view = peers.health.view
+        may_evaluate = not view.checking_nodes or peers.node_index in view.checking_nodes or has_distant_regions(view)
+        return may_evaluate and self._blob.size >= MIN_CODED_SIZE
 
     async def _receive_segments(self, replication: Replication | None = None) -> None:
         blob, sender = self._blob, self._sender
