@@ -14,7 +14,7 @@ from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, map_concurrently
-from coframe.concurrency.timing import FAILOVER_S, REPORT_LIFETIME_S
+from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.node.rounds.accumulator import ADDITION_BYTES_PER_WEIGHT, limit_addition_count
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
@@ -99,6 +99,8 @@ class FillSum:
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
                         await self._set_terms(terms)
+            if len(table.pending) > MAX_CONCURRENCY:  # Each pass reads all slots, so the verdicts of a burst share one.
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         await asyncio.Event().wait()
 
     @asynccontextmanager
