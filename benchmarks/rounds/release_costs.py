@@ -48,6 +48,7 @@ def measure_rounds(python: str, preset: str, arguments: argparse.Namespace) -> I
         events = [json.loads(line) for line in (output_directory / "history.jsonl").read_text().splitlines()]
     epoch_s = next(event["unix_time_s"] for event in events if "unix_time_s" in event)
     release_times = [epoch_s + event["time_s"] for event in events if "uploads_released" in event.values()]
+    answer_times = [epoch_s + event["time_s"] for event in events if "/answers/" in event.get("target", "")]
     for released_at, item in zip(release_times, summary["rounds"], strict=True):
         published_at = released_at + item["burst_s"]
         windows = (released_at, released_at + item["round_s"]), (published_at - item["publish_s"], published_at)
@@ -60,6 +61,9 @@ def measure_rounds(python: str, preset: str, arguments: argparse.Namespace) -> I
             "accepted": item["accepted_count"],
             "replay_matches": summary["replay_matches"],
             "round_s": round(item["round_s"], 2),
+            "upload_s": round(item["upload_s"], 2),
+            "answers_s": round(max(at for at in answer_times if at <= published_at) - released_at, 2),
+            "burst_s": round(item["burst_s"], 2),
             "publish_s": round(item["publish_s"], 2),
             "node_ms": sum(whole_ms[role] for role in NODE_ROLES),
             "publication_ms": sum(publication_ms[role] for role in NODE_ROLES),
