@@ -7,7 +7,7 @@
 /* Set `shares` to the words from `first_word` on of BATCH_SIZE `seeds`. */
 VARIANT_TARGET ALWAYS_INLINE void VARIANT(expand_batch)(const share_key_t *key, const uint32_t *seeds, uint32_t label,
                                                         size_t first_word, vector_t *shares) {
-    static const uint32_t COUNTERS[8] = {0, 0, 0, 0, 1, 0, 0, 0};
+    static const uint32_t COUNTERS[16] = {0, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
     block_t first_tweak = {first_word / 4, 0, label, 0};
     vector_t tweak = BROADCAST_BLOCK((const uint32_t *)&first_tweak) + *(const vector_t *)COUNTERS;
     vector_t whitening = tweak ^ BROADCAST_BLOCK(key->round_keys);
@@ -31,13 +31,13 @@ VARIANT_TARGET ALWAYS_INLINE void VARIANT(expand_batch)(const share_key_t *key, 
 }
 
 VARIANT_TARGET static void VARIANT(sum_aes_shares)(const share_key_t *key, const uint32_t *seeds, uint32_t label,
-                                                   size_t word_count, uint32_t *sums, uint32_t *weighted_sums) {
+                                                   size_t first_word, size_t word_count, uint32_t *sums, uint32_t *weighted_sums) {
     for (size_t word = 0; word < word_count; word += VECTOR_WORDS) {
         vector_t sum = {0}, weighted_sum = {0}, shares[BATCH_SIZE];
         /* In descending order, share k enters the sum of the partial sums k times. */
 #pragma GCC unroll 1
         for (int first = SHARE_COUNT - BATCH_SIZE; first >= 0; first -= BATCH_SIZE) {
-            VARIANT(expand_batch)(key, seeds + first * SEED_WORDS, label, word, shares);
+            VARIANT(expand_batch)(key, seeds + first * SEED_WORDS, label, first_word + word, shares);
 #pragma GCC unroll 8
             for (int index = BATCH_SIZE - 1; index >= 0; index--) weighted_sum += sum, sum += shares[index];
         }

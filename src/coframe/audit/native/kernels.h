@@ -40,8 +40,8 @@ enum {
 typedef uint32_t lanes_t __attribute__((vector_size(4 * LANE_COUNT), aligned(4), may_alias));
 
 enum { SIMD_PORTABLE, SIMD_AVX2, SIMD_AVX512 };
-enum { AES_PORTABLE, AES_NI, AES_VAES };
-extern int audit_simd_level, audit_aes_level; /* From AES_NI on, the processor also has PCLMULQDQ. */
+enum { AES_PORTABLE, AES_NI, AES_VAES, AES_VAES512 };
+extern int audit_simd_level, audit_aes_level; /* From AES_NI on, the processor also has PCLMULQDQ, and at AES_VAES512 VPCLMULQDQ. */
 
 #define ALWAYS_INLINE static inline __attribute__((always_inline))
 #define ALIGNED __attribute__((aligned(sizeof(lanes_t))))

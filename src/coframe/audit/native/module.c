@@ -11,6 +11,7 @@ static void set_simd_level(int level) {
 #if defined(__x86_64__)
     if (audit_simd_level >= SIMD_AVX2 && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul"))
         audit_aes_level = audit_simd_level == supported_simd_level && __builtin_cpu_supports("vaes") ? AES_VAES : AES_NI;
+    if (audit_aes_level == AES_VAES && audit_simd_level == SIMD_AVX512 && __builtin_cpu_supports("vpclmulqdq")) audit_aes_level = AES_VAES512;
 #endif
 }
 

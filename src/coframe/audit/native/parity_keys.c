@@ -17,8 +17,35 @@ void expand_parity_keys(const uint64_t *keys, size_t count, uint64_t *matrix) {
 }
 
 #if defined(__x86_64__)
+/* All lanes at once. Lane 4 * i + j is the 128-bit element i of sums[j]. */
+__attribute__((target("avx512f,vpclmulqdq"))) static void add_key_products_avx512(const uint64_t *keys, const lanes_t *values,
+                                                                                  size_t count, size_t lane_count, lanes_t *parities) {
+    __m512i sums[4][PARITY_KEY_LENGTH] = {0};
+    for (size_t index = 0; index < count; index++) {
+        __m512i low = _mm512_loadu_si512(values + 2 * index), high = _mm512_loadu_si512(values + 2 * index + 1);
+        __m512i wires[2] = {_mm512_unpacklo_epi32(low, high), _mm512_unpackhi_epi32(low, high)};
+#pragma GCC unroll 6
+        for (size_t item = 0; item < 2 * PARITY_KEY_LENGTH; item++) {
+            size_t part = item / 2, half = item % 2;
+            __m512i key = _mm512_set1_epi64(keys[part * count + index]);
+            sums[2 * half][part] ^= _mm512_clmulepi64_epi128(wires[half], key, 0);
+            sums[2 * half + 1][part] ^= _mm512_clmulepi64_epi128(wires[half], key, 1);
+        }
+    }
+    uint64_t words[4][PARITY_KEY_LENGTH][8];
+    for (size_t item = 0; item < 4 * PARITY_KEY_LENGTH; item++)
+        _mm512_storeu_si512(words[item % 4][item / 4], sums[item % 4][item / 4]);
+    for (size_t lane = 0; lane < lane_count; lane++) {
+        uint64_t(*parts)[8] = words[lane % 4];
+        size_t word = lane / 4 * 2;
+        uint64_t low = parts[0][word + 1] ^ parts[1][word], high = parts[1][word + 1] ^ parts[2][word];
+        parities[0][lane] ^= low, parities[1][lane] ^= low >> 32, parities[2][lane] ^= high;
+    }
+}
+
 __attribute__((target("avx2,pclmul"))) void add_key_products(const uint64_t *keys, const lanes_t *values, size_t count,
                                                              size_t lane_count, lanes_t *parities) {
+    if (audit_aes_level == AES_VAES512) return add_key_products_avx512(keys, values, count, lane_count, parities);
     for (size_t first = 0; first < lane_count; first += 2) {
         __m128i sums[2][PARITY_KEY_LENGTH] = {0};
         for (size_t index = 0; index < count; index++) {
