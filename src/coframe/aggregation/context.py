@@ -1,6 +1,7 @@
 """The revision function. Nodes, replay and calibration all call it, and it depends only on its arguments."""
 
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import cache, partial
 from typing import Literal, NamedTuple, Protocol, TypeVar, cast
@@ -48,6 +49,7 @@ from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.aggregation.weight_cap import cap_weights
 from coframe.audit.scheme import AuditScheme
+from coframe.audit.short_calls import serialize_short_calls
 from coframe.model.data import Episodes
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
@@ -202,7 +204,7 @@ class RoundContext:
                 return gate_verdict
             steps: list[Callable[[], object]] = [
                 audit_delta,
-                partial(self._gates.check_delta, parsed, start_layers, delta_id, commitment.participant, thread_count),
+                partial(self._check_delta, parsed, start_layers, delta_id, commitment.participant, thread_count),
             ]
             _, gated = map_in_threads(
                 lambda run_step: run_step(), steps, thread_count
@@ -249,7 +251,7 @@ class RoundContext:
         thread_count = self._limit_thread_count(thread_count)
         parsed, start_layers = self._decode_payload(payload, thread_count, cache)
         try:
-            gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
+            gated = self._check_delta(parsed, start_layers, delta_id, participant, thread_count)
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
         return self._add_gated_delta(gated, payload, partial_sum, thread_count, participant, approves_base)
@@ -467,6 +469,13 @@ class RoundContext:
             parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe, thread_count)
             cache.entry = parsed, self._gates.compute_start_layers(parsed)
         return cache.entry
+
+    def _check_delta(
+        self, payload: Payload, start_layers: Layers, delta_id: bytes, participant: str, thread_count: int
+    ) -> GatedDelta:
+        """A small model's gates are short calls. Other threads meanwhile run audits, which release the GIL once."""
+        with serialize_short_calls() if len(self.base_weights) < _MIN_THREADED_WEIGHTS else nullcontext():
+            return self._gates.check_delta(payload, start_layers, delta_id, participant, thread_count)
 
     def _cap_weights(self, accepted: Sequence[Decided]) -> list[int]:
         return cap_weights(_list_measurements(accepted), self.record.quorum, self.rules.compute_weight_cap)

@@ -1,4 +1,4 @@
-"""Lets one thread at a time run the audit's phases of many short NumPy calls.
+"""Lets one thread at a time run a phase of many short NumPy calls: the audit's, or a small model's gates.
 
 Each call releases the GIL. When several threads do that at once, every release becomes a context switch, and together
 they take several times the CPU and finish later than in sequence (journal/audit-speed.md).
