@@ -1,7 +1,7 @@
 """TLS over a plain transport, with little memory for each connection. ``journal/node-memory.md`` has the measurements.
 
 uvloop's own TLS transport gives each connection a receive buffer, and two BIOs that grow to 1 MB and never shrink. Here
-all connections of a thread share the receive buffers, the BIOs hold one or two records, and data is encrypted only when
+all connections of a thread share the receive buffers, the BIOs hold one record, and data is encrypted only when
 the socket can take it.
 """
 
@@ -247,8 +247,8 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         incoming, unread, size, capacity = self._incoming, self._unread, 0, len(target)
         read: Callable[..., Any] = self._ssl.read
         while size < capacity and (unread or incoming.pending or self._ssl.pending()):
-            if unread and incoming.pending < ENCRYPTED_RECORD_SIZE:
-                unread = unread[incoming.write(unread[:ENCRYPTED_RECORD_SIZE]) :]
+            if unread:  # Each write moves the BIO's pending bytes, so it holds at most one record.
+                unread = unread[incoming.write(unread[: max(0, ENCRYPTED_RECORD_SIZE - incoming.pending)]) :]
             try:
                 byte_count = read(RECORD_SIZE, target[size:])
             except ssl.SSLWantReadError:
