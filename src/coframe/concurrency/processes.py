@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 LOG_TAIL_BYTES = 3000
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
 
 
 def build_module_command(module: str, *arguments: str) -> tuple[str, ...]:
@@ -31,12 +31,16 @@ def describe_log_tail(path: Path) -> str:
     return f"{path} ends with:\n{tail}"
 
 
-def build_parent_death_hook() -> Callable[[], None]:
-    """Return a ``preexec_fn`` after which Linux kills the child when the calling thread ends, even by SIGKILL."""
+def build_parent_death_hook(timer_slack_s: float = 0.0) -> Callable[[], None]:
+    """Return a ``preexec_fn`` after which Linux kills the child when the calling thread ends, even by SIGKILL.
+
+    The child's timers may expire up to ``timer_slack_s`` late. 0 keeps the default.
+    """
     prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
 
     def request_parent_death_signal() -> None:
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(round(timer_slack_s * 1e9)))
         if os.getppid() != parent_id:
             os._exit(1)
 

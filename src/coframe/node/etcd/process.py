@@ -29,6 +29,8 @@ HISTORY_RETENTION_S = 10  # Only a paged read and the start of a watch need earl
 SNAPSHOT_ENTRY_COUNT = 1000  # Bounds the Raft log in memory, with the 5,000 entries that etcd keeps for slow members.
 HEAP_GROWTH_PERCENT = 50  # Between collections. Go's 100 costs 30 MB more; see journal/node-memory.md.
 THREAD_COUNT = 1  # A second costs a quarter more CPU time, and helps only at saturation; see journal/metadata-cost.md.
+# After each request, Go's monitor thread wakes about 50 times at intervals of 20 µs; see journal/data-centre-cost.md.
+TIMER_SLACK_S = 0.002
 STOP_GRACE_PERIOD_S = 1.0  # Enough to transfer the leadership.
 # 3.3 has no learners. 3.6 reads the members from a database in which 3.5.1 to 3.5.19 leave every promoted learner
 # marked as one, and a rejoining node removes learners.
@@ -204,7 +206,7 @@ async def run_etcd(executable: str, options: Options, working_directory: Path) -
         stdin=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
         limit=1 << 24,
-        preexec_fn=build_parent_death_hook(),
+        preexec_fn=build_parent_death_hook(TIMER_SLACK_S),
     )
     try:
         yield EtcdProcess(process)
