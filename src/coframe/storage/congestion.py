@@ -35,6 +35,7 @@ def _replace_bbr(connection: SocketOptions) -> None:
         with suppress(OSError):
             if connection.getsockopt(socket.IPPROTO_TCP, option, MAX_NAME_SIZE).startswith(b"bbr"):
                 connection.setsockopt(socket.IPPROTO_TCP, option, algorithm)
+            return
 
 
 def select_congestion_control(
