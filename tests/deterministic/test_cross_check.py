@@ -267,6 +267,28 @@ def test_deltas_that_wait_for_their_audit_stay_within_the_memory_limit(monkeypat
         assert (max(held_counts) == 0) == is_limited
 
 
+def test_gated_payloads_stay_in_memory_without_their_codes_if_those_do_not_all_fit(monkeypatch):
+    evaluate_gates, caches = Evaluator._evaluate_gates, []
+
+    async def record_cache(self, participant):
+        payload_size = self._table.slots[participant].commitment.message.payload_size
+        monkeypatch.setattr(evaluator, "MAX_RETAINED_BYTES", len(self._table.slots) * payload_size)
+        await evaluate_gates(self, participant)
+        if participant in self._retained and not self._table.slots[participant].is_answered:
+            caches.append(self._retained[participant][1])
+
+    def decode_and_evaluate(context, commitment, payload, partial_sum, thread_count, cache):
+        cache.entry = payload
+        return original_evaluate(context, commitment, payload, partial_sum, thread_count, cache)
+
+    original_evaluate = SimulatedContext.evaluate_gates
+    monkeypatch.setattr(SimulatedContext, "evaluate_gates", decode_and_evaluate)
+    monkeypatch.setattr(Evaluator, "_evaluate_gates", record_cache)
+    report, _, violation = run_regions(0, "abc", training_s=0.001)
+    require_right_round(report, violation)
+    assert caches and all(cache.entry is None for cache in caches)
+
+
 def test_node_whose_inputs_have_changed_restarts_once_its_verdict_is_contradicted(monkeypatch):
     """Without a third region, the round would wait for ever for an evaluation on the intact inputs."""
 

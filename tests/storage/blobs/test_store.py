@@ -27,6 +27,25 @@ async def test_every_node_reads_what_was_written(start_cluster, node_count, size
         assert bytes(await store.get(upload_blob)) == upload_data
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_every_node_reads_the_blobs_of_a_delta_in_one_call(start_cluster, is_damaged):
+    cluster = await start_cluster(3)
+    items = [create_blob(size, seed) for seed, size in enumerate([LARGE_SIZE, 20_000, 2_000_000])]
+    for index, (blob, data) in enumerate(items):
+        await cluster.stores[0].receive_upload(f"upload {index}", blob, 0, stream_bytes(data))
+    if is_damaged:
+        for piece in cluster.stores[1].directory.list_pieces(blob.round_number):
+            flip_byte(cluster.stores[1].directory.get_path(piece), 10)
+    blobs, expected = zip(*items, items[2], strict=True)  # A site can send one answer twice.
+    for store in cluster.stores.values():
+        contents = await store.get_submissions(blobs)
+        assert tuple(map(bytes, contents)) == expected and all(content.readonly for content in contents)
+        with pytest.raises(RefusalError, match="no node has"):
+            await store.get_submissions([blobs[0], create_blob(50_000, 9)[0]])
+    await cluster.stores[0].release(*blobs)
+    assert not list(cluster.directory.glob("0/working-v2/complete/*"))
+
+
 @pytest.mark.parametrize("redundancy", WRITE_DESIGNS)
 @pytest.mark.parametrize(("node_count", "down_count"), [(n, d) for n in (3, 5, 7) for d in range(n // 2 + 1)])
 async def test_write_survives_every_minority(start_cluster, redundancy, node_count, down_count):

@@ -3,6 +3,7 @@ import resource
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
@@ -192,6 +193,22 @@ async def test_prompt_upload_keeps_one_checked_file(start_cluster, damage_offset
     assert bytes(await store.get(blob)) == data
     await store.release(blob)
     assert not path.exists()
+
+
+@pytest.mark.parametrize(
+    ("checking_nodes", "round_trip_ms", "has_copy"), [((0, 1), 1, True), ((1, 2), 1, False), ((1, 2), 70, True)]
+)
+async def test_only_a_near_standby_node_keeps_no_working_copy(start_cluster, checking_nodes, round_trip_ms, has_copy):
+    cluster = await start_cluster(3)
+    store, (blob, data) = cluster.stores[0], create_blob(2_000_000)
+    health, round_trips_ms = store.peers.health, ((round_trip_ms,) * 3,) * 3
+    health.adopt_view(
+        replace(health.view, regions=(*"abc",), round_trips_ms=round_trips_ms, checking_nodes=checking_nodes)
+    )
+    await store.receive_upload("upload", blob, 0, stream_bytes(data))
+    cluster.check_invariant(blob, data)
+    assert (store.working_copies.read_blob(blob) is not None) == has_copy
+    assert bytes(await store.get(blob)) == data
 
 
 @pytest.mark.parametrize(("suffix", "reason"), [(b"", Reason.PAYLOAD_HASH_MISMATCH), (b"x", Reason.REQUEST_TOO_LARGE)])
