@@ -141,7 +141,9 @@ class BlobStore:
         async def fetch_content(blob: BlobRef, local_codes: list[int] | None) -> None:
             contents[blob], _ = await self._fetch_blob(blob, local_codes=local_codes)
 
-        await run_tasks(fetch_content(blob, codes) for blob, codes in results.items() if not isinstance(codes, memoryview))
+        await run_tasks(
+            fetch_content(blob, codes) for blob, codes in results.items() if not isinstance(codes, memoryview)
+        )
         return [contents[blob].toreadonly() for blob in blobs]
 
     async def get_local_path(self, blob: BlobRef) -> Path:
