@@ -8,6 +8,7 @@ One live node with wrong bytes should cost no more than a crashed one. We had te
 |---|---|---|
 | Flips a bit of what it receives | 3 of 8 honest deltas were missing, and the round took 60 s instead of 6 | `payload_hash_mismatch` and `unauthenticated` were final, although the fault was the node's |
 | Changes a digit of its replies | A site never answered its audit, which is an offense, and a starting site exited | Signatures were verified after the retry loop had ended |
+| Changes a digit of a proof | A site saved evidence against an honest pool | It asked one node only |
 | Records another answer than it received | Both regions refused the delta as forged, and suspended the site | Nothing in the slot showed that the site had sent that answer |
 
 Nothing wrong was adopted in any of them.
@@ -18,7 +19,7 @@ Nothing wrong was adopted in any of them.
 |---|---|
 | Retry these errors for ever | A revoked site, or one with a damaged payload, would never learn the cause |
 | Ask a second node about every refusal | Doubles the requests of each late site, at the deadline, and two nodes can be one region |
-| **Decide locally where possible, and otherwise ask a majority** | Chosen. The client hashes its payload again, and if that matches, the node is at fault. A wrong signature, in either direction, or a wrong challenge is final once a majority of the nodes has given it. |
+| **Decide locally where possible, and otherwise ask a majority** | Chosen. The client hashes its payload again, and if that matches, the node is at fault. A wrong signature, in either direction, or a wrong challenge or proof is final once a majority of the nodes has given it. |
 
 If only the faulty node answers, its signature error stands after 5 s. Behind a load balancer the client cannot tell the nodes apart, so there the first one stands.
 

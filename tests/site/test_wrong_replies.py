@@ -1,8 +1,10 @@
-"""One node of three sends wrong signatures or challenges, which must cost the site nothing."""
+"""One node of three sends wrong signatures, challenges or proofs, which must cost the site nothing."""
 
 import pytest
 
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.rounds import Verdict
+from tests.site.test_client import run_audited_round
 
 
 @pytest.mark.parametrize("pattern", [rb'"signature":"', rb'"proofs":\["'], ids=["signatures", "challenges"])
@@ -22,3 +24,11 @@ async def test_site_starts_and_follows_a_round_on_another_node(pool, nodes, crea
         assert (await site.wait_for_round()).record.round_number == 1
         pool.end_round()
         assert (await site.wait_for_outcome(1)).result.message.round_number == 1
+
+
+async def test_wrong_proof_of_one_node_is_no_evidence_against_the_pool(pool, nodes, create_site):
+    nodes[0].reply_damage = rb'"payload_hash":"'
+    async with create_site(rank=0) as site:
+        entry = await run_audited_round(pool, site)
+    assert (entry.verdict, entry.error_code) == (Verdict(None), None)
+    assert any(target.endswith("/proof") for target in nodes[0].targets)

@@ -115,7 +115,8 @@ def replay_history(
     except IntegrityError as error:
         if not is_blob_missing(error):
             raise
-        raise IntegrityError(f"{error}; if retention has deleted this round, pass a later --first-round") from error
+        advice = "if retention or a start from old disks has removed this round's deltas, pass a later --first-round"
+        raise IntegrityError(f"{error}; {advice}") from error
 
 
 def _print_summary(summary: ReplaySummary, as_json: bool) -> None:

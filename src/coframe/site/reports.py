@@ -73,10 +73,17 @@ async def _fetch_proof(
             raise IntegrityError(f"commitment {leaf} is not proven to be one of {summary.accepted_count} under {root}")
         return proof, submission
 
-    with suppress(IntegrityError):
-        return verify_proof(await pool.get_report_proof(result.round_number, proof_type))
-    # Only a receipt obtains a proof of absence.
-    return verify_proof(await pool.prove_receipt(receipt, proof_type))
+    async def fetch_from_one_node() -> tuple[ReportProof | EntryProof, Submission | None]:
+        with suppress(IntegrityError):
+            return verify_proof(await pool.get_report_proof(result.round_number, proof_type))
+        # Only a receipt obtains a proof of absence.
+        return verify_proof(await pool.prove_receipt(receipt, proof_type))
+
+    for _ in range(len(pool.connection.node_urls) // 2):  # A minority of the nodes may send wrong bytes.
+        with suppress(IntegrityError):
+            return await fetch_from_one_node()
+        pool.connection.leave_node(pool.connection.node_index)
+    return await fetch_from_one_node()
 
 
 def describe_dropped_delta(receipt: Receipt) -> str:

@@ -128,6 +128,7 @@ async def _load_root_signer(client: PoolClient, credentials: Path, root_key_path
 def _print_summary(status: RecoveryStatus, revoked_names: list[str]) -> None:
     if not status.lost_round_count:
         click.echo("The pool is serving. Its last start lost no round.")
+        click.echo("If it was from old disks, `coframe pool status` counts any lost deltas after the repair.")
         return
     first_lost_round = status.round_number - status.lost_round_count + 1
     click.echo(f"The nodes started at revision {status.backup_revision}, and resumed at {status.head_revision}.")
