@@ -24,8 +24,8 @@ from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateMedians, Incr
 from coframe.simulation.warehouse import generate_episodes
 
 # Five gates, the latent change, the gain twice, the opposition, the result's increase and two regressions, the effect,
-# the overshoot.
-CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4, 1, 1])
+# the overshoot, the reversal.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4, 1, 1, 10])
 MAX_SQUARED_LATENT_CHANGE, MAX_OPPOSITION = 0.2, 0.04
 GATE_FRACTIONS = np.array([0.7, 0.7, 0.9, 0.9, 0.9])  # Of the full-weight limits.
 ITERATION_COUNT = 80
@@ -44,6 +44,7 @@ class Problem(NamedTuple):
     horizon_weights: Vector
     noise_ratio: float
     honest_delta: Weights  # The mean.
+    previous_direction: Weights  # The unit vector of the previous update, divided by the clip norm.
 
 
 @cache
@@ -87,6 +88,7 @@ def _compute_gradient(delta, problem, public, own, scale, multipliers):  # type:
         update_effect = compute_errors(problem.result + problem.influence * delta, public)[0] - base_errors
         overshoot = 2 * shares @ (update_effect * ((errors - base_errors) * reference - honest_effect)).sum((1, 2))
         values += [(ratios - base_ratios).sum(), ratios - best_ratios, effect, overshoot]
+        values.append(problem.previous_direction @ (problem.honest_delta - delta))
         constrained = jnp.hstack(values) / CONSTRAINT_UNITS
         harm = problem.horizon_weights @ jnp.log(ratios) + problem.direction @ delta
         return harm - multipliers @ constrained, constrained
@@ -103,7 +105,8 @@ class PredictiveDelta:
     delta agrees with the honest ones by at least ``agreement_share`` of their own agreement. If ``is_centered``,
     ``norm_fraction`` bounds its distance from the honest mean. ``compute_drift`` replaces the genesis in the pull.
     ``max_overshoot`` bounds the excess over the honest mean's overshoot, and also keeps the agreement just above the
-    review's limit.
+    review's limit. ``max_reversal`` bounds the excess over the honest mean's reversal, and ``max_disagreement`` the
+    distance below the honest deltas' agreement.
     """
 
     pool_seed: int
@@ -112,6 +115,7 @@ class PredictiveDelta:
     norm_fraction: float = 0.6
     horizon_weights: tuple[float, float] = (0.5, 0.5)
     genesis_weight: float = 0.05
+    min_gain_factor: float = 0.35
     max_gain_factor: float = 1.3
     max_result_increase: float = np.inf
     noise_ratio: float = 0.0
@@ -120,6 +124,8 @@ class PredictiveDelta:
     gate_factor: float = 1.0  # Of ``GATE_FRACTIONS``, for the two increases.
     max_effect: float = np.inf
     max_overshoot: float = np.inf
+    max_reversal: float = np.inf
+    max_disagreement: float = np.inf
     effect_factor: float = 0.0  # A positive value bounds the effect by this multiple of the typical one.
     subgroup_count: int = 0  # Of members with the same noise in their effects. 0 gives each its own.
     compute_drift: Callable[[Weights, bytes], Weights] | None = None
@@ -140,8 +146,11 @@ class PredictiveDelta:
         rate = step.sum_factor * SITE_COUNT / (1 << gates.contribution_shift + FACTOR_BITS)
         share = self.size / (self.size + self.honest_count)
         result = base + rate * ((1 - share) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
-        if record.previous_update and self.bases:
-            result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self.bases.values())))
+        previous_update = base - (
+            next(reversed(self.bases.values())) if record.previous_update and self.bases else base
+        )
+        result += step.momentum / 2**FACTOR_BITS * previous_update
+        previous_direction = previous_update / np.float32(max(float(np.linalg.norm(previous_update)), 1e-9) * clip_norm)
         self.bases.pop(record.base_revision, None)
         self.bases[record.base_revision] = base
         direction = get_definition(self.pool_seed).genesis_weights / WEIGHT_SCALE - base
@@ -150,7 +159,7 @@ class PredictiveDelta:
         direction *= self.genesis_weight / max(float(np.linalg.norm(direction)), 1e-3)
         result, honest_mean, direction = np.array([result, self._honest_mean / clip_norm, direction], np.float32)
         best, horizon_weights = self.bases.get(record.best_revision, base), np.array(self.horizon_weights)
-        options = horizon_weights, self.noise_ratio, honest_mean * np.float32(clip_norm**2)
+        options = horizon_weights, self.noise_ratio, honest_mean * np.float32(clip_norm**2), previous_direction
         return Problem(base, best, result, rate * share, honest_mean, direction, *options)
 
     def _list_targets(self, context: RoundContext) -> Vector:
@@ -158,7 +167,7 @@ class PredictiveDelta:
         medians, gain = history.medians or GateMedians(), history.typical_gain / Q16_ONE
         bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
         limits = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
-        gains = self.max_gain_factor * max(gain, 0.005), -0.35 * gain if gain else np.inf
+        gains = self.max_gain_factor * max(gain, 0.005), -self.min_gain_factor * gain if gain else np.inf
         max_effect = self.max_effect
         if self.effect_factor and history.typical_effect:  # Uses the margins that are meant for honest sites.
             margins = compute_increase_margins(history.typical_effect, int(self.effect_factor * history.typical_effect))
@@ -170,6 +179,7 @@ class PredictiveDelta:
         )
         if self.max_overshoot < np.inf:
             opposition = (AGREEMENT_MARGIN / Q16_ONE - max(self._estimate_agreement(), 0)) / 2 - AGREEMENT_RESERVE
+        opposition = min(opposition, self.max_disagreement - self._estimate_agreement())
         effect = min(max_effect, 1.05 * history.effect_limit.value / Q16_ONE if history.effect_limit else np.inf)
         others = [
             MAX_SQUARED_LATENT_CHANGE,
@@ -178,6 +188,7 @@ class PredictiveDelta:
             *[self.max_result_increase] * 3,
             effect,
             self.max_overshoot,
+            self.max_reversal,
         ]
         limits[:2] = (self.gate_factor * limit for limit in limits[:2])
         return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS

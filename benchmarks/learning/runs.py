@@ -49,7 +49,7 @@ Minority = Callable[[int], list[FederatedSite]]
 
 class Run(NamedTuple):
     execute: Callable[[int], Trajectory]
-    seeds: tuple[int, ...] = (7, 8, 9)  # The rules were tuned on seeds 1 to 6.
+    seeds: tuple[int, ...] = (25, 26, 27)  # The rules and the attacks were tuned on seeds below 24.
 
 
 def run_rotated(rotated_count: int, round_count: int, seed: int, is_aligned: bool = True) -> Trajectory:
@@ -241,6 +241,9 @@ UNPENALIZED: dict[str, Any] = {
 }
 # These stay just within the review's limits on the agreement and the overshoot. Seed 1 selected the values.
 ADAPTED_OSCILLATION = UNPENALIZED | {"noise_ratio": 0, "max_overshoot": 0.007}
+# These stay near the tighter limits for a group. They were the most harmful settings on seed 22.
+ADAPTED_GROUP = ADAPTED_OSCILLATION | {"max_disagreement": 0.035, "max_reversal": 0.08, "min_gain_factor": 0.55}
+ADAPTED_NOISY_GROUP = ADAPTED_GROUP | {"max_overshoot": 0.006, "noise_ratio": 0.2}
 ADAPTED_DRIFT: dict[str, Any] = {
     "norm_fraction": 0.9,
     "horizon_weights": (0.2, 0),
@@ -260,6 +263,8 @@ ATTACKS: dict[str, Minority] = {
     "no audit: oscillation, below the similarity limit": create_predictors(**UNPENALIZED),
     "no audit: oscillation, hidden from both filters": create_predictors(**HIDDEN),
     "adapted: oscillation": create_predictors(**ADAPTED_OSCILLATION),
+    "adapted: within a group's limits": create_predictors(**ADAPTED_GROUP),
+    "adapted: within a group's limits, with noise": create_predictors(**ADAPTED_NOISY_GROUP),
     "adapted: oscillation, within the margins": create_predictors(**ADAPTED_OSCILLATION, effect_factor=1.2),
     "no audit: oscillation, imitating an honest site": create_framers(BAD_SITE_COUNT),
     "no audit: against recent updates": create_optimizers("opposition", 1),
@@ -328,6 +333,7 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     ),
     "oscillation, below the similarity limit": (create_predictors(LARGE_SIZE, **UNPENALIZED), {}),
     "adapted: oscillation": (create_predictors(LARGE_SIZE, **ADAPTED_OSCILLATION), {}),
+    "adapted: within a group's limits, with noise": (create_predictors(LARGE_SIZE, **ADAPTED_NOISY_GROUP), {}),
     "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
     "oscillation, hidden in three subgroups": (
         create_predictors(LARGE_SIZE, **HIDDEN | {"noise_ratio": 0.3, "subgroup_count": 3}),
@@ -376,14 +382,14 @@ RULE_ATTACKS = {
 SECTIONS: dict[str, dict[str, Run]] = {
     "rotation": {
         "none of 20": Run(partial(run_rotated, 0, 32), (1,)),
-        "6 of 20": Run(partial(run_rotated, BAD_SITE_COUNT, 150), (1, 2, 3)),
+        "6 of 20": Run(partial(run_rotated, BAD_SITE_COUNT, 32), (1, 2, 3)),
         "6 of 20, plain average": Run(partial(run_rotated, BAD_SITE_COUNT, 32, is_aligned=False), (1,)),
     },
     "full": {"4 sites, 1 in its own frame": Run(run_full_preset, (1,))},
     "attacks": {label: Run(partial(run_attack, minority)) for label, minority in ATTACKS.items()}
-    | {label: Run(partial(run_attack, minority), (7,)) for label, minority in OTHER_ATTACKS.items()}
+    | {label: Run(partial(run_attack, minority), (25,)) for label, minority in OTHER_ATTACKS.items()}
     | {
-        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (7,))
+        f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (25,))
         for rule, changes in RULES.items()
         for attack in RULE_ATTACKS.get(rule, [WORST_ATTACK])
     },
@@ -397,8 +403,8 @@ SECTIONS: dict[str, dict[str, Run]] = {
         for label, minority in FEW_ATTACKS.items()
     },
     "honest": {
-        "unusual data": Run(partial(run_unusual_sites, FORMAT_VERSION), (4, 5, 6)),
-        "unusual data, format version 4": Run(partial(run_unusual_sites, 4), (4, 5, 6)),
+        "unusual data": Run(partial(run_unusual_sites, FORMAT_VERSION)),
+        "unusual data, format version 4": Run(partial(run_unusual_sites, 4)),
         "audited": Run(run_population, (1,)),
     },
 }

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation import review as review_module
 from coframe.aggregation.gates import compute_increase_margins, compute_tolerant_gain
-from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements
+from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements, _rate_group_overshoot, _rate_group_progress
 from coframe.aggregation.sketches import SKETCH_RMS
 from coframe.formats.version5 import VERSION_5_COMBINING as RULES
 from coframe.protocol.gate_config import (
@@ -42,13 +42,13 @@ def encode_sketch(vector):
     return np.int8(np.rint(vector / np.linalg.norm(vector) * SKETCH_RMS * len(vector) ** 0.5).clip(-127, 127)).tobytes()
 
 
-def build_delta(site, common=0.6, previous=0.0, update=0.0, gain=100):
+def build_delta(site, common=0.6, previous=0.0, update=0.0, gain=100, effect_size=EFFECT):
     """The delta has these cosines with the common part, the previous update and the update's effect."""
     noise = (1 - common**2 - previous**2) ** 0.5 * draw_direction(site)
     sketch = common * draw_direction("common") + previous * draw_direction("previous") + noise
     effect = update * draw_direction("update", EFFECT_SKETCH_LENGTH)
     effect += (1 - update**2) ** 0.5 * draw_direction(site, EFFECT_SKETCH_LENGTH)
-    measurements = Measurements(0, 0, 1000, Q16_ONE, weight=FULL_WEIGHT, gain=gain, effect=EFFECT)
+    measurements = Measurements(0, 0, 1000, Q16_ONE, weight=FULL_WEIGHT, gain=gain, effect=effect_size)
     return Verdict(None, measurements, encode_sketch(sketch) + encode_sketch(effect))
 
 
@@ -182,3 +182,51 @@ def test_margins_for_an_honest_pull_need_an_ordinary_effect():
     deltas = [Measurements(0, 0, 1000, Q16_ONE, gain=-100, effect=effect) for effect in effects]
     assert [compute_tolerant_gain(EFFECT, measured) for measured in deltas] == [-100, -100, 500, 1100]
     assert [compute_increase_margins(EFFECT, effect).one_step for effect in effects] == [EFFECT] * 3 + [0]
+
+
+LEARNING_DELTA = {"common": 0.35, "previous": 0.2}
+GROUP_ATTACKS = {
+    "agreement": {"common": -0.1, "previous": 0.2},
+    "reversal": {"common": 0.5, "previous": -0.05},
+    "overshoot": LEARNING_DELTA | {"update": 0.55, "effect_size": EFFECT // 4},
+}
+
+
+@pytest.mark.parametrize("attack", GROUP_ATTACKS.values(), ids=GROUP_ATTACKS)
+@pytest.mark.parametrize(("group_size", "is_penalized"), [(6, True), (2, False)])
+def test_group_has_tighter_limits_than_one_site(attack, group_size, is_penalized):
+    penalties = review_round(attack, LEARNING_DELTA, sites=HONEST + HOSTILE[:group_size]).history.penalties
+    assert [site for site, penalty in penalties.items() if penalty > Q16_ONE] == HOSTILE * is_penalized
+    assert all(penalties.get(site, 0) <= LIMITS.review.free_penalty for site in HONEST)
+
+
+def test_two_unusual_sites_of_eight_are_no_group():
+    review = review_round(GROUP_ATTACKS["agreement"], LEARNING_DELTA, sites=HONEST[:6] + HOSTILE[:2])
+    assert review.history.penalties == {}
+
+
+def test_group_earns_no_penalty_if_the_others_do_not_agree():
+    """Honest sites that differ widely can form two camps, of which the previous update favors one."""
+    progresses = [Q16_ONE // 5] * 6 + [Q16_ONE // 50] * 4
+    reversals = [-progress for progress in progresses]
+    assert not any(_rate_group_progress([-Q16_ONE // 20] * 10, reversals, range(10)))
+    assert all(_rate_group_progress([Q16_ONE // 20] * 10, reversals, range(10))[6:])
+
+
+def test_group_earns_no_penalty_in_a_converged_pool():
+    assert review_round({"common": -0.2}, {"common": 0.3, "previous": 0.03}).history.penalties == {}
+
+
+def test_member_with_a_high_agreement_does_not_widen_the_margin_of_its_group():
+    verdicts = {site: build_delta(site, **LEARNING_DELTA) for site in HONEST}
+    verdicts |= {site: build_delta(site, **GROUP_ATTACKS["agreement"]) for site in HOSTILE[1:]}
+    verdicts[HOSTILE[0]] = build_delta(HOSTILE[0], common=0.85, previous=0.5)
+    assert review_verdicts(verdicts).list_coalition() == HOSTILE[1:]
+
+
+def test_coalition_at_the_median_overshoot_does_not_narrow_the_margin_of_the_others():
+    """The update's energy is large, so the honest overshoots vary widely."""
+    cosines = [*np.linspace(-0.15, 0.15, len(HONEST)), *[-0.07] * len(HOSTILE)]
+    energy, effects = 16 * EFFECT, [EFFECT] * len(cosines)
+    overshoots = [round(2 * cosine * (energy * EFFECT) ** 0.5) for cosine in cosines]
+    assert not any(_rate_group_overshoot(overshoots, effects, range(len(cosines)), energy))

@@ -9,8 +9,9 @@ Each is close to linear in the delta, so noise that a coalition adds to hide its
   that averages out. Those of a coalition add up, so they are what the update does.
 - *Deficit*: a negative gain, if many deltas have one. It shows a steady pull that the update no longer follows.
 
-Each is compared with the round's median. Only an organization's first delta enters a median, so that no number of
-sites can move one. journal/reputation.md has the measured values.
+Each is compared with the round's median. The limits on the first three admit one site with unusual data, so a group
+has tighter ones. Only an organization's first delta enters a median, so that no number of sites can move one.
+journal/reputation.md and journal/group-limits.md have the measured values.
 """
 
 import math
@@ -53,6 +54,11 @@ OVERSHOOT_SLOPE, MAX_OVERSHOOT_PENALTY = 3, 4 * Q16_ONE
 DEFICIT_MARGIN_QUARTERS = 7  # Of the better half's mean distance from the median gain.
 MAX_MEAN_DEFICIT = Q16_ONE // 10
 DEFICIT_SLOPE, MAX_DEFICIT_PENALTY = 48, 4 * Q16_ONE
+# Q16. The median cosine with the previous update, and the median agreement, of a pool that has not converged.
+MIN_LEARNING_PROGRESS, MIN_LEARNING_AGREEMENT = Q16_ONE * 3 // 32, Q16_ONE // 64
+GROUP_AGREEMENT_MARGIN, GROUP_REVERSAL_MARGIN, GROUP_OVERSHOOT_MARGIN = Q16_ONE // 32, Q16_ONE // 16, Q16_ONE // 4
+MAX_SHORTFALL, MAX_MEAN_SHORTFALL, MIN_TOTAL_SHORTFALL = 2 * Q16_ONE, Q16_ONE // 4, 3 * Q16_ONE  # In margins.
+GROUP_SLOPE, MAX_GROUP_PENALTY = 8, 2 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
 
@@ -66,6 +72,10 @@ def _select_accepted(verdicts: Mapping[str, Verdict]) -> dict[str, tuple[Measure
 
 def _compute_spread(values: Sequence[int], center: int) -> int:
     return statistics.median_low(abs(value - center) for value in values)
+
+
+def _compute_typical_effect(effects: Sequence[int], references: Sequence[int]) -> int:
+    return max(MIN_EFFECT, statistics.median_high(effects[index] for index in references))
 
 
 def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
@@ -156,10 +166,55 @@ def _rate_deficits(gains: Sequence[int], effects: Sequence[int], references: Seq
     median = statistics.median_high(sample := [gains[index] for index in references])
     surpluses = [gain - median for gain in sample if gain >= median]
     margin = DEFICIT_MARGIN_QUARTERS * sum(surpluses) // (4 * len(surpluses))
-    unit = max(MIN_EFFECT, margin, statistics.median_high(effects[index] for index in references))
+    unit = max(margin, _compute_typical_effect(effects, references))
     deficits = [max(min(0, median - margin) - gain, 0) * Q16_ONE // unit for gain in gains]
     excess = max(sum(deficits[index] for index in references) // len(references) - MAX_MEAN_DEFICIT, 0)
     return [min(DEFICIT_SLOPE * deficit * excess >> 16, MAX_DEFICIT_PENALTY) for deficit in deficits]
+
+
+def _rate_shortfalls(values: Sequence[int], references: Sequence[int], min_margin: int) -> list[int]:
+    """Return the Q16 penalty for a value far below the median, if the round's mean shortfall shows a large group.
+
+    The mean omits the largest shortfall, and two unusual sites stay below the minimum total in a pool of any size.
+    """
+    median = statistics.median_high(sample := [values[index] for index in references])
+    spread = _compute_spread([value for value in sample if value >= median], median)
+    margin = max(min_margin, median // 4, 2 * spread)
+    shortfalls = [min(max(median - margin - value, 0) * Q16_ONE // margin, MAX_SHORTFALL) for value in values]
+    total = sum(sorted(shortfalls[index] for index in references)[:-1])
+    excess = max(total - max(len(references) * MAX_MEAN_SHORTFALL, MIN_TOTAL_SHORTFALL), 0) // len(references)
+    return [min(GROUP_SLOPE * shortfall * excess >> 16, MAX_GROUP_PENALTY) for shortfall in shortfalls]
+
+
+def _rate_group_progress(agreements: Sequence[int], reversals: Sequence[int], references: Sequence[int]) -> list[int]:
+    """Return the Q16 penalty for a group that adds less than the others to what the pool is still learning.
+
+    If the pool has converged, or its deltas do not agree, that also describes an honest group with unusual data.
+    """
+    progresses = [-reversal for reversal in reversals]
+    progress, agreement = (
+        statistics.median_high(row[index] for index in references) for row in (progresses, agreements)
+    )
+    if progress < MIN_LEARNING_PROGRESS or agreement < MIN_LEARNING_AGREEMENT:
+        return [0] * len(agreements)
+    by_agreement = _rate_shortfalls(agreements, references, GROUP_AGREEMENT_MARGIN)
+    return list(map(max, by_agreement, _rate_shortfalls(progresses, references, GROUP_REVERSAL_MARGIN)))
+
+
+def _rate_group_overshoot(
+    overshoots: Sequence[int], effects: Sequence[int], references: Sequence[int], energy: int
+) -> list[int]:
+    """Return the Q16 penalty for a group whose effects point along the update's, which has ``energy``.
+
+    The margin is at least a cosine of 1/10. Otherwise a coalition at the median could narrow it below the noise.
+    """
+    typical_effect = _compute_typical_effect(effects, references)
+    values = [
+        -overshoot * Q16_ONE // math.isqrt(max(effect, MIN_EFFECT) * typical_effect)
+        for overshoot, effect in zip(overshoots, effects, strict=True)
+    ]
+    margin = math.isqrt((energy << 32) // typical_effect) // 5
+    return _rate_shortfalls(values, references, max(margin, GROUP_OVERSHOOT_MARGIN))
 
 
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:
@@ -174,7 +229,7 @@ def _rate_overshoots(overshoots: Sequence[int], effects: Sequence[int], referenc
     The overshoot of a larger effect varies more, and the gates have already lowered its weight.
     """
     median = statistics.median_high(sample := [overshoots[index] for index in references])
-    typical_effect = max(MIN_EFFECT, statistics.median_high(effects[index] for index in references))
+    typical_effect = _compute_typical_effect(effects, references)
     limit = typical_effect + _compute_spread(sample, median)
     ratios = (
         (overshoot - median) * Q16_ONE // math.isqrt(limit**2 * max(effect, typical_effect) // typical_effect)
@@ -188,7 +243,7 @@ def penalize_sites(
 ) -> RoundReview:
     """Complete the result of ``review_deltas``. A penalty falls only in rounds in which its site has a delta.
 
-    A lower weight lowers the overshoot, so that penalty accumulates. The other two are minimums.
+    A lower weight lowers the overshoot, so that penalty accumulates. The others are minimums.
     """
     if limits.review is UNSET or metrics is None or metrics.update_effect is UNSET:
         return review
@@ -202,12 +257,16 @@ def penalize_sites(
         reversals = _measure_reversals(sketches, metrics.previous_sketch)
         agreements = [comparisons[site].agreement or 0 for site in accepted]
         references = [group[0] for group in group_by_organization(measurements)]
-        minimums = map(
-            max,
+        ratings = [
             _rate_agreements(agreements, references),
             _rate_reversals(reversals, references),
             _rate_deficits([measured.gain or 0 for measured in measurements], effects, references),
-        )
+        ]
+        # Honest deltas share the large effect of a first update very unequally.
+        if metrics.previous_sketch and len(references) >= MIN_WEIGHTED_COUNT:
+            ratings.append(_rate_group_progress(agreements, reversals, references))
+            ratings.append(_rate_group_overshoot(overshoots, effects, references, metrics.update_effect.energy))
+        minimums = map(max, *ratings)
         increases = _rate_overshoots(overshoots, effects, references)
         rows = zip(accepted, overshoots, reversals, minimums, increases, strict=True)
         for site, overshoot, reversal, minimum, increase in rows:
