@@ -28,6 +28,7 @@ SHELF_COUNT, SHELF_EXTENTS = 3, (0.04, 0.16)
 MAX_SHELF_OVERLAP = 4  # Pixels. The search adds the shelves' masks, which equals their union only without an overlap.
 START_COUNT, SWEEP_COUNT = 64, 3
 WHITENING_EXPONENT = 0.25
+GRAY = 1, 1, 1
 
 
 def get_first_layer(weights: np.ndarray) -> np.ndarray:
@@ -85,15 +86,15 @@ def compute_whitening(covariance: np.ndarray, exponent: float, floor: float = 1)
     return np.float32(vectors * (1 + values / values.mean() / floor) ** -exponent @ vectors.T)
 
 
-def compute_gray_projection() -> np.ndarray:
-    """Return [pixel, feature] for a pattern that is equal in all channels."""
-    projection = np.float32(STEM.frame_projection).sum(axis=2).reshape(FRAME_SIZE**2, -1)
+def compute_color_projection(color: Sequence[float] = GRAY) -> np.ndarray:
+    """Return [pixel, feature] for a pattern that ``color`` multiplies in each channel."""
+    projection = (np.float32(color) @ np.float32(STEM.frame_projection)).reshape(FRAME_SIZE**2, -1)
     return projection - projection.mean(axis=0)  # The stem centers each frame.
 
 
 def recover_floor_plans(first_layers: np.ndarray, shadow_layers: Sequence[np.ndarray], site_count: int) -> np.ndarray:
     """Return ``site_count`` candidate maps. The first layers of each pool are [revision, feature, unit]."""
-    projection = compute_gray_projection()
+    projection = compute_color_projection()
     population = np.float32(build_shelf_maps(POPULATION_SEEDS) - get_prior()) @ projection
     whitening = compute_whitening(population.T @ population, WHITENING_EXPONENT)
     projection, population = normalize_rows(projection) @ whitening, normalize_rows(population @ whitening)

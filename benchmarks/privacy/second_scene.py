@@ -18,12 +18,13 @@ import numpy as np
 from benchmarks.learning.pools import CenteringSite, get_definition, get_held_out_episodes
 from benchmarks.privacy.aggregates import MODEL, STEM, build_shelf_maps
 from benchmarks.privacy.first_layer import (
+    GRAY,
     POPULATION_SEEDS,
     SHELF_COUNT,
     START_COUNT,
     SWEEP_COUNT,
     WHITENING_EXPONENT,
-    compute_gray_projection,
+    compute_color_projection,
     compute_whitening,
     list_shelf_masks,
     normalize_rows,
@@ -43,6 +44,7 @@ SITE_COUNT, TARGET_COUNT, ROUND_COUNT = 20, 5, 12
 EPISODE_COUNT = 4000
 SCENE_SEED_DISTANCE = 50
 LINEARIZED_FRAME_COUNT = 512
+WHITE_BALANCE = 1, 0, -1
 
 SceneRule = Callable[[Stem, Transitions], Transitions]
 
@@ -72,8 +74,8 @@ def compute_quadratic_forms(revisions: np.ndarray) -> np.ndarray:
 class Excess:
     """The whitened excess of a pool's quadratic forms over the shadow pools'."""
 
-    def __init__(self, revisions: np.ndarray, shadow_revisions: Sequence[np.ndarray]) -> None:
-        projection = compute_gray_projection()
+    def __init__(self, revisions: np.ndarray, shadow_revisions: Sequence[np.ndarray], color: Sequence[float]) -> None:
+        projection = compute_color_projection(color)
         population = np.float32(build_shelf_maps(POPULATION_SEEDS) - get_prior()) @ projection
         # Pools differ most where objects move.
         whitening = compute_whitening(np.cov(get_probes().frames.T), 0.5, 0.1)
@@ -108,12 +110,19 @@ class Excess:
         return masks[indexes.reshape(-1, SHELF_COUNT)].max(axis=1)
 
 
-def generate_logs(seed: int, shares: Sequence[float] = (), min_exposure: float = 1) -> Episodes:
-    """The first scene has what ``shares`` leave. Each episode's exposure is uniform from ``min_exposure`` to 1."""
+def generate_logs(
+    seed: int, shares: Sequence[float] = (), min_exposure: float = 1, color_change: float = 0
+) -> Episodes:
+    """The first scene has what ``shares`` leave. Each episode's exposure is uniform from ``min_exposure`` to 1.
+
+    Its white balance lowers the red gain by a uniform part of ``color_change``, and the blue gain by the remainder.
+    """
     counts = [round(share * EPISODE_COUNT) for share in shares]
     counts.insert(0, EPISODE_COUNT - sum(counts))
     parts = [generate_raw_episodes(seed + SCENE_SEED_DISTANCE * index, count) for index, count in enumerate(counts)]
     exposures = np.float32(np.random.default_rng(seed).uniform(min_exposure, 1, (EPISODE_COUNT, 1, 1, 1, 1)))
+    balances = np.random.default_rng([1, seed]).uniform(-1, 1, exposures.shape) * WHITE_BALANCE
+    exposures = exposures * np.float32(1 - color_change * (np.abs(WHITE_BALANCE) + balances) / 2)
     frames = np.uint8(np.rint(exposures * np.vstack([part.frames for part in parts])))
     actions = np.vstack([part.actions for part in parts])
     return Episodes(STEM.compute_frame_features(frames), STEM.compute_action_features(actions))
@@ -141,12 +150,14 @@ def main(rule: SceneRule = remove_scene_differences) -> None:
     parser.add_argument("--seed", type=int, default=10)
     parser.add_argument("--shares", type=float, nargs="*", default=[0.05], help="Of the scenes after a site's first.")
     parser.add_argument("--min-exposure", type=float, default=1)
+    parser.add_argument("--color-change", type=float, default=0, help="The range of the red and the blue gain.")
     parser.add_argument("--no-removal", action="store_true", help="The control.")
     arguments = parser.parse_args()
     rule = (lambda _, transitions: transitions) if arguments.no_removal else rule
     seeds = 100_000 * arguments.seed + np.arange(SITE_COUNT)
+    options = arguments.shares, arguments.min_exposure, arguments.color_change
     logs = (
-        generate_logs(seed, arguments.shares, arguments.min_exposure) if index < TARGET_COUNT else generate_logs(seed)
+        generate_logs(seed, *options) if index < TARGET_COUNT else generate_logs(seed)
         for index, seed in enumerate(seeds.tolist())
     )
     sites = [CenteringSite(PreparedSource(episodes, rule)) for episodes in logs]
@@ -155,7 +166,8 @@ def main(rule: SceneRule = remove_scene_differences) -> None:
         federation.run_round(sites)
         revisions.append(federation.weights)
     shadow_revisions = [np.load(path)["revisions"][:ROUND_COUNT] for path in arguments.paths]
-    attack_revisions(Excess(np.array(revisions), shadow_revisions), seeds, 1 + len(arguments.shares))
+    color = WHITE_BALANCE if arguments.color_change else GRAY
+    attack_revisions(Excess(np.array(revisions), shadow_revisions, color), seeds, 1 + len(arguments.shares))
     print(measure_held_out_ratios(MODEL, federation.weights, get_held_out_episodes(True), 16384))
 
 

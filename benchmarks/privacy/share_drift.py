@@ -45,9 +45,9 @@ class ObservedRound:
         weights = self.base + self.mean_delta + DIFFERENCE_STEP * (delta - self.mean_delta)
         return (predict_blocking(weights) - self.blocking) / DIFFERENCE_STEP
 
-    def simulate_response(self, source: EpisodeSource) -> np.ndarray:
+    def simulate_delta(self, source: EpisodeSource) -> np.ndarray:
         transitions = source.sample_transitions(RECIPE.local_steps * BATCH_SIZE, bytes([self.number - 1]))
-        return self.measure_response(train(MODEL, RECIPE, self.base, transitions) - self.base)
+        return train(MODEL, RECIPE, self.base, transitions) - self.base
 
 
 def load_calibration_responses(shadow_path: Path) -> np.ndarray:
@@ -63,7 +63,7 @@ def simulate_references(observations: dict[str, np.ndarray], numbers: list[int])
     """Return responses [warehouse, revision, probe]."""
     rounds = [ObservedRound(observations, number) for number in numbers]
     sources = (EpisodeSource(generate_site_episodes(get_assets(), seed, 4000)) for seed in REFERENCE_SEEDS)
-    return np.array([[observed.simulate_response(source) for observed in rounds] for source in sources])
+    return np.array([[item.measure_response(item.simulate_delta(source)) for item in rounds] for source in sources])
 
 
 def compute_pixel_kernel(positions: np.ndarray, width: float) -> np.ndarray:
@@ -100,23 +100,38 @@ def fit_floor_plans(rows: np.ndarray, shelf_features: np.ndarray, site_count: in
     return masks[indexes].max(axis=1)
 
 
-def recover_floor_plans(calibration: np.ndarray, references: np.ndarray, numbers: list[int]) -> np.ndarray:
-    basis, maps = fit_response_basis(calibration), np.float32(build_shelf_maps(CALIBRATION_SEEDS))
-    responses, references, centered_maps = center_rows(calibration @ basis), references @ basis, center_rows(maps)
-    pixel_responses = solve_ridge(centered_maps.T @ centered_maps, centered_maps.T @ responses, 0.1)
-    noise = center_rows(center_rows(references).transpose(1, 0, 2)).reshape(-1, COMPONENT_COUNT)
-    model_errors = responses - centered_maps @ pixel_responses
-    values, vectors = np.linalg.eigh(np.cov(model_errors.T) + ROUND_NOISE_FACTOR * np.cov(noise.T))
-    whitening = vectors / np.sqrt(values + 0.002 * values.mean())
+class ResponseModel:
+    """A linear model of a warehouse's response, which is fitted to the first of ``CALIBRATION_SEEDS``."""
 
-    # A mixture of the references that resembles the pool also drifts like it.
-    means = references.mean(axis=1) @ whitening
-    mixture = solve_ridge(means @ means.T, np.ones(len(means)), 1)
-    rows = np.float32(list_share_profiles(np.array(numbers)).T @ np.tensordot(mixture, references, 1) @ whitening)
-    shelf_features = np.float32((list_shelf_masks() - maps.mean(axis=0) / SHELF_COUNT) @ pixel_responses @ whitening)
-    candidates = np.vstack([fit_floor_plans(rows, shelf_features, count) for count in SITE_COUNTS])
+    def __init__(self, calibration: np.ndarray) -> None:
+        self._basis = fit_response_basis(calibration)
+        maps = np.float32(build_shelf_maps(CALIBRATION_SEEDS[: len(calibration)]))
+        responses, centered_maps = center_rows(calibration @ self._basis), center_rows(maps)
+        pixel_responses = solve_ridge(centered_maps.T @ centered_maps, centered_maps.T @ responses, 0.1)
+        self._error_covariance = np.cov((responses - centered_maps @ pixel_responses).T)
+        self._shelf_responses = (list_shelf_masks() - maps.mean(axis=0) / SHELF_COUNT) @ pixel_responses
+
+    def whiten_references(self, references: np.ndarray, noise_factor: float) -> tuple[np.ndarray, np.ndarray]:
+        """Return the references' drift [revision, component] against the pool, and each shelf's features."""
+        references = references @ self._basis
+        noise = center_rows(center_rows(references).transpose(1, 0, 2)).reshape(-1, COMPONENT_COUNT)
+        values, vectors = np.linalg.eigh(self._error_covariance + noise_factor * np.cov(noise.T))
+        whitening = vectors / np.sqrt(values + 0.002 * values.mean())
+        # A mixture of the references that resembles the pool also drifts like it.
+        means = references.mean(axis=1) @ whitening
+        mixture = solve_ridge(means @ means.T, np.ones(len(means)), 1)
+        return np.tensordot(mixture, references, 1) @ whitening, np.float32(self._shelf_responses @ whitening)
+
+
+def blur_candidates(candidates: np.ndarray) -> np.ndarray:
     kernel = compute_pixel_kernel(PIXEL_CENTERS, BLUR_WIDTH / FRAME_SIZE)
     return candidates @ kernel / kernel.sum(axis=0)
+
+
+def recover_floor_plans(model: ResponseModel, references: np.ndarray, numbers: list[int]) -> np.ndarray:
+    drift, shelf_features = model.whiten_references(references, ROUND_NOISE_FACTOR)
+    rows = np.float32(list_share_profiles(np.array(numbers)).T @ drift)
+    return blur_candidates(np.vstack([fit_floor_plans(rows, shelf_features, count) for count in SITE_COUNTS]))
 
 
 def main() -> None:
@@ -125,11 +140,11 @@ def main() -> None:
     parser.add_argument("paths", nargs="+", type=Path)
     parser.add_argument("--revisions", nargs="+", type=int, default=list(range(1, 13)), help="The revisions to read.")
     arguments = parser.parse_args()
-    calibration = load_calibration_responses(arguments.shadow_path)
+    model = ResponseModel(load_calibration_responses(arguments.shadow_path))
     for path in arguments.paths:
         observations = dict(np.load(path))
         references = simulate_references(observations, arguments.revisions)
-        candidates = recover_floor_plans(calibration, references, arguments.revisions)
+        candidates = recover_floor_plans(model, references, arguments.revisions)
         masks = build_shelf_maps([*observations["site_seeds"].tolist(), *OTHER_SEEDS])
         own, others = np.split(compute_best_areas(candidates, masks), [-len(OTHER_SEEDS)])
         print(f"{path}: {np.sum(own > MIN_AUC)} of {len(own)} members, {np.mean(others > MIN_AUC):.1%} of the others")

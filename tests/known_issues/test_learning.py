@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.privacy.revisions import IntermittentSite
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
 from coframe.model.data import Episodes, EpisodeSource
@@ -103,3 +104,14 @@ def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(
     federation, sites = Federation(definition, SEED, 1), [*sites, create_unusual_site(50, contrast=2)]
     weights = sum(list_weights(federation, sites) for _ in range(4))
     assert weights[-1] / weights[:-1].mean() > 0.75
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fills repeat the last delta of a site that left")
+def test_steady_shares_keep_nine_tenths_of_the_improvement_while_sites_leave_and_join(definition, sites):
+    round_count, generator = 20, np.random.default_rng(0)
+    memberships = [range(4)] * 3 + [range(round_count + 1)] * 8 + [range(5, round_count + 1)] * 3
+    members = [IntermittentSite(site, 0, generator, numbers) for site, numbers in zip(sites, memberships, strict=True)]
+    gates = replace(definition.config.gates, steady_share_limit=1)
+    expected = measure_improvement(Federation(definition, SEED, 1, gates), members, round_count)
+    check_precondition(expected > 0.01, f"without steady shares, the sites lower the error by {expected:.4f}")
+    assert measure_improvement(Federation(definition, SEED, 1), members, round_count) / expected > 0.9

@@ -18,7 +18,7 @@ from tests.known_issues.pools import create_site
 
 SEED = 1
 SIMULATED_SEEDS = range(1000, 1200)
-MEMBER_COUNT = 8
+MEMBER_COUNT, JOINING_COUNT = 8, 4
 
 
 def train_delta(definition, site):
@@ -85,3 +85,15 @@ def test_weights_show_the_floor_plans_only_without_centering(is_centered):
     candidates = recover_floor_plans(first_layers, [shadow_layers], MEMBER_COUNT)
     recovered_count = np.sum(compute_best_areas(candidates, build_shelf_maps(member_seeds)) > MIN_AUC)
     assert recovered_count <= 1 if is_centered else recovered_count > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool with a site and without it differ by that site")
+def test_revisions_do_not_show_the_floor_plan_of_a_site_that_joins(definition, sites, decoder):
+    """This compares with the pool that nobody joins. The methods of journal/turnover.md need no such pool."""
+    round_count, results = 6, []
+    for joining_sites in ([], *([site] for site in sites[:JOINING_COUNT])):
+        federation = Federation(definition, SEED, 1)
+        for index in range(round_count):
+            federation.run_round(sites[-MEMBER_COUNT:] + (joining_sites if index >= round_count // 2 else []))
+        results.append(np.float64(federation.weights))
+    assert measure_advantage((np.array(results[1:]) - results[0]) @ decoder) < 0.1
