@@ -13,6 +13,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import h5py
+import msgspec
 import numpy as np
 import pytest
 from structlog.testing import capture_logs
@@ -20,6 +21,7 @@ from structlog.testing import capture_logs
 from coframe.datasets import (
     LogError,
     LogOptions,
+    MismatchError,
     catalog,
     discovery,
     hdf5,
@@ -54,6 +56,7 @@ from tests.logs.writers import write_random_logs
 pytestmark = pytest.mark.slow
 
 BATCH_EPISODE_COUNT, FRAME_COUNT, RECORDING_TIME_S = 40, 20, 1_700_000_000
+ARMS_OPTIONS, ARMS_TRANSITION_COUNT = LogOptions(camera="top", frame_size=(4, 4), frame_stride=1), 119
 
 
 def lower_limits(monkeypatch, batch_episode_count=BATCH_EPISODE_COUNT):
@@ -171,25 +174,110 @@ def test_episodes_that_release_0_3_held_out_stay_held_out_in_every_batch(tmp_pat
     assert 40 * FRAME_COUNT < len(training) <= 80 * FRAME_COUNT
 
 
-def test_episodes_in_another_unit_end_the_use_of_new_batches_also_after_a_restart(tmp_path, monkeypatch):
+@pytest.fixture(scope="module")
+def arms_stem(tmp_path_factory):
+    path = two_arms.write_logs(tmp_path_factory.mktemp("public"), range(16))
+    return read_public_data(open_logs(path, ARMS_OPTIONS), CONFIG.model)[1]
+
+
+def draw_directories(monkeypatch, evaluation_name, training_names):
+    """Make each batch one directory. The last of `training_names` repeats."""
+
     def draw_directory(*arguments, **options):
         drawn = draw_listing(*arguments[:3], **options)
-        name = "0" if options["finds_held_out"] else next(names)
+        name = evaluation_name if options["finds_held_out"] else next(names, training_names[-1])
         recordings = [found for found in drawn.recordings if found.paths[0].name == name]
         return replace(drawn, recordings=recordings, has_all_listed=False)
 
-    two_arms.write_logs(tmp_path / "public", range(16))
-    options = LogOptions(camera="top", frame_size=(4, 4), frame_stride=1)
-    stem = read_public_data(open_logs(tmp_path / "public", options), CONFIG.model)[1]
-    for index, factor in enumerate([1, 180 / np.pi, 1]):
-        two_arms.write_logs(tmp_path / f"logs/{index}", range(100 + 2 * index, 102 + 2 * index), factor=factor)
+    names = iter(training_names)
     lower_limits(monkeypatch)
     monkeypatch.setattr(site_inputs, "draw_listing", draw_directory)
-    names = iter("122222")
+
+
+def write_arms_logs(directory, factors):
+    for index, factor in enumerate(factors):
+        two_arms.write_logs(directory / f"logs/{index}", range(100 + 2 * index, 102 + 2 * index), factor=factor)
+
+
+def count_usable_transitions(directory, stem, options=ARMS_OPTIONS):
+    with open_source(directory, stem, logs=options) as source:
+        return source.fill_cache(10**6, b"")
+
+
+def test_mismatch_ends_the_use_of_new_batches_also_after_a_restart(tmp_path, monkeypatch, arms_stem):
+    write_arms_logs(tmp_path, [1, 1 / 1000, 1])
+    draw_directories(monkeypatch, "0", "12")
     for seed in (b"first start", b"restart"):
-        with open_source(tmp_path, stem, logs=options) as source:
+        with open_source(tmp_path, arms_stem, logs=ARMS_OPTIONS) as source:
             assert source.fill_cache(10**6, seed) == source.transition_count
             assert re.match("no further episodes are used.*times the pool's", source.refill_problem, re.DOTALL)
+
+
+def test_larger_unit_in_a_later_batch_ends_all_training_until_the_unit_is_declared(tmp_path, monkeypatch, arms_stem):
+    write_arms_logs(tmp_path, [1, 180 / np.pi, 1])
+    draw_directories(monkeypatch, "0", "12")
+    for _ in ("first start", "restart without the cache"):
+        with pytest.raises(MismatchError, match=r"the unit is ambiguous.*--action-scale '\*=1'"):
+            count_usable_transitions(tmp_path, arms_stem)
+        shutil.rmtree(tmp_path / site_inputs.CACHE_DIRECTORY_NAME)
+    declared = msgspec.structs.replace(ARMS_OPTIONS, action_scale={"*": 1})
+    assert count_usable_transitions(tmp_path, arms_stem, declared) == 4 * ARMS_TRANSITION_COUNT
+    shutil.rmtree(tmp_path / "logs/1")
+    assert count_usable_transitions(tmp_path, arms_stem) == 4 * ARMS_TRANSITION_COUNT
+
+
+def test_larger_unit_leaves_only_the_episodes_that_were_used_while_the_logs_were_small(
+    tmp_path, monkeypatch, arms_stem
+):
+    write_arms_logs(tmp_path, [1])
+    assert count_usable_transitions(tmp_path, arms_stem) == 2 * ARMS_TRANSITION_COUNT
+    for name, seed, factor in (("1", 110, 1), ("2", 112, 180 / np.pi)):
+        two_arms.write_logs(tmp_path / "logs" / name, (seed, seed + 1), factor=factor)
+    draw_directories(monkeypatch, "0", "121")
+    with pytest.raises(MismatchError, match="the unit is ambiguous"):
+        count_usable_transitions(tmp_path, arms_stem)
+    assert count_usable_transitions(tmp_path, arms_stem) == 2 * ARMS_TRANSITION_COUNT
+
+
+def test_sample_leaves_out_plausible_large_values_until_the_unit_is_declared(tmp_path, monkeypatch, arms_stem):
+    for index, factor in enumerate([1, 6]):  # The second is a tenth of the pool's motion, in degrees.
+        two_arms.write_logs(tmp_path / f"logs/{index}/set", (100 + index,), factor=factor)
+    draw_directories(monkeypatch, "set", ["set"])
+    with open_source(tmp_path, arms_stem, logs=ARMS_OPTIONS) as source:
+        assert source.fill_cache(10**6, b"") == ARMS_TRANSITION_COUNT
+        assert re.search(r"left out, now 1.*logs/1/set.*'\*=1'", "".join(source.summarize_left_out()))
+    declared = msgspec.structs.replace(ARMS_OPTIONS, action_scale={"*": 1})
+    assert count_usable_transitions(tmp_path, arms_stem, declared) == 2 * ARMS_TRANSITION_COUNT
+
+
+def test_every_batch_has_the_step_of_the_evaluation_batch(tmp_path, monkeypatch, arms_stem):
+    for index, frame_step in enumerate([1, 3]):
+        two_arms.write_logs(tmp_path / f"logs/{index}", (100 + index,), frame_step=frame_step)
+    draw_directories(monkeypatch, "0", "1")
+    stem = replace(arms_stem, inputs=None)  # A step is then one frame at the logs' rate, which 10 fps do not fit.
+    assert count_usable_transitions(tmp_path, stem) == ARMS_TRANSITION_COUNT
+
+
+def test_restart_takes_no_clip_of_a_data_set_whose_column_names_were_corrected(tmp_path, monkeypatch, arms_stem):
+    def collect_actions():
+        with open_source(tmp_path, arms_stem, logs=ARMS_OPTIONS) as source:
+            return {row.tobytes() for row in source.sample_buffered(source.fill_cache(10**6, b""), b"").actions}
+
+    write_arms_logs(tmp_path, [1, 1])
+    draw_directories(monkeypatch, "0", "1")
+    earlier_actions, info_path = collect_actions(), tmp_path / "logs/1/meta/info.json"
+    info = json.loads(info_path.read_text())
+    info["features"]["action"]["names"] = [two_arms.JOINTS[index] for index in (2, 1, 0, 3, 4, 5)]
+    info_path.write_text(json.dumps(info))
+    actions = collect_actions()
+    shutil.rmtree(tmp_path / site_inputs.CACHE_DIRECTORY_NAME)
+    assert actions == collect_actions() != earlier_actions
+
+
+def test_held_out_pattern_that_names_no_sampled_episode_is_reported(tmp_path, logs_directory, monkeypatch):
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=LogOptions(held_out=("1/30.hdf5", "absent"))) as source:
+        assert "`held_out` has absent," in "".join(source.summarize_left_out())
 
 
 def test_named_episodes_are_in_the_evaluation_batch_and_never_trained_on(tmp_path, logs_directory, monkeypatch):

@@ -12,12 +12,15 @@ from coframe.datasets.clips import ClipReader, count_windows
 from coframe.datasets.disk_cache import READER_VERSION, DiskCache
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, compute_version_keys
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
+from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.features import FeatureReader
 from coframe.datasets.held_out import BatchScope, HeldOutSplit, add_copies
 from coframe.datasets.logs import Logs
 from coframe.datasets.matching import match_logs
+from coframe.datasets.naming import format_names
 from coframe.datasets.options import SamplingWeights
 from coframe.datasets.reader import LogError, Values, require_store
+from coframe.datasets.steps import Step
 from coframe.datasets.store import parse_source
 from coframe.model.stem import Stem
 
@@ -29,6 +32,7 @@ class BatchSettings:
     split: HeldOutSplit | None
     weights: SamplingWeights
     thread_count: int
+    ambiguity_file: UnitAmbiguityFile | None
 
 
 def _describe_reading(logs: Logs) -> bytes:
@@ -45,18 +49,19 @@ def _get_modification_time(episode: IndexedEpisode) -> float:
 
 
 class EpisodeBatch:
-    def __init__(
-        self, logs: Logs, settings: BatchSettings, scope: BatchScope, named_keys: EpisodeKeys = NO_KEYS
-    ) -> None:
-        """Raises MismatchError if the logs do not have the stem's inputs. Complete logs ignore `scope`.
+    def __init__(self, logs: Logs, settings: BatchSettings, evaluation_batch: "EpisodeBatch | None" = None) -> None:
+        """Raises MismatchError if the logs do not have the stem's inputs.
 
-        `named_keys` are those of the evaluation batch, which identify copies of the episodes that `held_out` names.
+        A later batch takes from `evaluation_batch` the step, and the keys of the episodes that `held_out` names.
         """
-        self._settings, self._split, self.named_keys = settings, settings.split, named_keys
+        self._settings, self._split = settings, settings.split
+        self.named_keys: EpisodeKeys = evaluation_batch.named_keys if evaluation_batch else NO_KEYS
+        step: Step | None = evaluation_batch.step if evaluation_batch else None
+        scope = BatchScope.TRAINING if evaluation_batch else BatchScope.EVALUATION
         self._scope, split = BatchScope.ALL if logs.listing.is_complete else scope, settings.split
         with require_store():
             used_ids = split.load_known_keys(self._scope) if split else NO_KEYS
-            logs, self.step, self.adjustments = match_logs(logs, settings.stem, used_ids)
+            logs, self.step, self.adjustments = match_logs(logs, settings.stem, used_ids, step, settings.ambiguity_file)
             episodes = logs.episodes if split is None else split.divide_joined_episodes(logs.episodes)
         self.logs = replace(logs, episodes=episodes)
         self.is_held_out, self.is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
@@ -73,11 +78,13 @@ class EpisodeBatch:
         self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
             episodes, transition_counts, is_eligible, reading_key, self._scope
         )
+        self.is_assigned, exclusions = ~is_ambiguous, []
         if logs.options.held_out:
-            is_named = logs.find_named_episodes(logs.options.held_out)[0]
+            is_named, unmatched = logs.find_named_episodes(logs.options.held_out)
+            if unmatched and self._scope == BatchScope.EVALUATION:
+                exclusions.append(f"`held_out` has {format_names(unmatched)}, which names no episode of the sample")
             is_named, self.named_keys = add_copies(is_named, copy_keys, self.named_keys)
             self.is_held_out |= is_named
-        self.is_assigned, exclusions = ~is_ambiguous, []
         self.is_assigned[list(problems)] = False
         if is_ambiguous.any():
             first = episodes[int(is_ambiguous.argmax())]

@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import structlog
 from blake3 import blake3
 
-from coframe.datasets.store import FailedRequests
+from coframe.datasets.store import FailedRequests, find_files
 from coframe.protocol.releases import RELEASE
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
@@ -56,6 +56,13 @@ def describe_files(paths: Iterable[Path]) -> bytes:
             status = path.stat()
             hasher.update(ascii((path.name, status.st_size, status.st_mtime_ns, status.st_ctime_ns)).encode())
     return hasher.digest(KEY_SIZE)
+
+
+def describe_metadata(root: Path) -> bytes:
+    """Return `describe_files` of a LeRobot data set's metadata."""
+    return describe_files(
+        [root / "meta/info.json", root / "meta/episodes.jsonl", *find_files(root, "meta/episodes/*/*")]
+    )
 
 
 class DiskCache:

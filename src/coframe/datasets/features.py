@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.datasets.clips import ClipFeatures, ClipKey, ClipReader
-from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files
+from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import EpisodeTable
-from coframe.datasets.reader import require_store
+from coframe.datasets.reader import MetadataReader, require_store
 from coframe.datasets.store import parse_source
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
@@ -27,6 +28,7 @@ class _CachedClip(NamedTuple):
     path: Path  # Of the recording.
     files: Sequence[Path]
     files_version: bytes
+    metadata_version: bytes | None
 
 
 class FeatureReader:
@@ -55,7 +57,9 @@ class FeatureReader:
             self._check_episode(table)  # The files can change during the read.
             features, action_keys = ClipFeatures.from_clip(clip, self._stem), self.reader.logs.selection.action_keys
             path = parse_source(episode.path).absolute()
-            return _CachedClip(features, version, action_keys, path, files, files_version)
+            reader = episode.source.reader
+            metadata_version = reader.metadata_version if isinstance(reader, MetadataReader) else None
+            return _CachedClip(features, version, action_keys, path, files, files_version, metadata_version)
 
         def is_current(clip: _CachedClip) -> bool:
             return clip.episode_version == version and self._has_action_keys(clip)
@@ -85,8 +89,11 @@ class FeatureReader:
             if not (any(map(clip.path.is_relative_to, sources)) and self._has_action_keys(clip)):
                 return False
             with require_store():
+                if clip.metadata_version is not None and clip.metadata_version != get_metadata_version(clip.path):
+                    return False
                 return describe_files(clip.files) == clip.files_version
 
+        get_metadata_version = lru_cache(None)(describe_metadata)
         sources, stale_count = [source.absolute() for source in self.reader.logs.listing.sources], 0
         for key in reversed(self._list_keys()):
             if self._cache and (clip := self._cache.load_value(key, b"")) and is_current(clip):

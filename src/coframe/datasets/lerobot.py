@@ -16,6 +16,7 @@ import numpy as np
 import pyarrow
 
 from coframe.datasets.assumptions import Ambiguity, choose_assumption
+from coframe.datasets.disk_cache import describe_metadata
 from coframe.datasets.lerobot_alignment import Alignment, VideoAligner, VideoClaim, index_video
 from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, open_parquet, read_footer, read_rows
 from coframe.datasets.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys, split_words
@@ -411,6 +412,7 @@ def index_recording(
     [root] = paths
     info_path = root / "meta" / "info.json"
     with attribute_errors(info_path):
+        metadata_version = describe_metadata(root)
         info = msgspec.json.decode(info_path.read_text("utf-8-sig"), type=_Info, strict=False)
     list_locations = {"v2": _list_v2_locations, "v3": _list_v3_locations}.get(info.codebase_version.split(".")[0])
     if list_locations is None:
@@ -455,5 +457,5 @@ def index_recording(
 
     recording.actions, action_masks = select_vector("action", action_keys)
     recording.states, state_masks = select_vector("state", state_keys)
-    recording.reader = LeRobotReader(root, info.fps, cameras, action_masks, state_masks)
+    recording.reader = LeRobotReader(metadata_version, root, info.fps, cameras, action_masks, state_masks)
     return recording

@@ -16,7 +16,7 @@ import pyarrow.parquet as parquet
 
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.images import configure_decoder, decode_image
-from coframe.datasets.reader import Frame, FrameHandler, LogError, Values, Vectors, attribute_errors
+from coframe.datasets.reader import Frame, FrameHandler, LogError, MetadataReader, Values, Vectors, attribute_errors
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
@@ -231,7 +231,7 @@ def _iterate_images(path: Path, episode_index: int, key: str, rows: Sequence[int
 
 
 @dataclass(frozen=True)
-class LeRobotReader:
+class LeRobotReader(MetadataReader):
     root: Path
     fps: float
     cameras: tuple[str, ...]

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
-from coframe.datasets.episode_units import find_unit_mismatches
+from coframe.datasets.episode_units import UnitAmbiguityFile, UnitMismatch, find_unit_mismatches, has_declared_unit
 from coframe.datasets.index import open_logs
-from coframe.datasets.logs import Logs, get_column_factor, is_match
+from coframe.datasets.logs import Logs, get_column_factor
 from coframe.datasets.naming import (
     VectorKind,
     choose_default_camera,
@@ -100,10 +100,11 @@ def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
     return min(medians, default=1.0)
 
 
-def _has_declared_unit(logs: Logs, kind: VectorKind) -> bool:
-    """Whether the scale of `kind` has a factor, which may be 1, for each column."""
-    patterns, names = getattr(logs.options, f"{kind}_scale"), getattr(logs, f"{kind}s").names
-    return all(any(is_match(name, pattern) for pattern in patterns) for name in names)
+def _format_unit_advice(mismatch: UnitMismatch, subject: str) -> str:
+    return (
+        f"{mismatch.message}. If {subject} the pool's unit, set "
+        f"{mismatch.kind}_scale = {{ \"*\" = 1 }} under [logs], or pass --{mismatch.kind}-scale '*=1'"
+    )
 
 
 class _Matcher:
@@ -283,38 +284,48 @@ class _Matcher:
             else:
                 self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
 
-    def exclude_other_units(self, inputs: InputSpecification, used_ids: EpisodeKeys) -> str | None:
+    def exclude_other_units(
+        self, inputs: InputSpecification, used_ids: EpisodeKeys, ambiguity_file: UnitAmbiguityFile | None
+    ) -> str | None:
         """Leave out the episodes whose unit differs from the pool's, or else return why the options may be wrong.
 
         Small values are also those of an idle robot, so they count toward a refusal only if a scale can cause them.
         Large ones make the unit ambiguous unless the options declare it: slow motion in degrees passes for radians.
         """
-        logs, problems = self.logs, find_unit_mismatches(self.logs, inputs)
-        if not problems:
-            return None
+        logs, found = self.logs, find_unit_mismatches(self.logs, inputs)
+        problems = {index: item for index, item in found.items() if not item.is_undecided}
         summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
         messages = [problem.message for problem in problems.values()]
         min_ratio = _compute_scale_factor(logs, inputs) / MAX_MAGNITUDE_RATIO
         mismatch_count = sum(problem.ratio > min(min_ratio, 1) for problem in problems.values())
         is_excluded = np.isin(np.arange(logs.episode_count), list(problems))
         is_used = np.isin(logs.episodes.ids, used_ids) & ~is_excluded  # New recordings do not cost a site these.
+        ambiguity = ambiguity_file.load_message(logs) if ambiguity_file else None
+        for index, item in problems.items():
+            if ambiguity is None and item.ratio > 1 and not has_declared_unit(logs, item.kind):
+                ambiguity = f"{summary}, so the unit is ambiguous. {_format_unit_advice(item, 'the others have')}"
+                if ambiguity_file and not logs.listing.is_complete:
+                    ambiguity_file.save_message(logs, logs.episodes[index], ambiguity)
         if is_excluded.all() or (2 * mismatch_count > logs.episode_count and not is_used.any()):
             return (
                 f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "
                 f"{messages[0]}. If the values are right, set `check_ranges` to false"
             )
-        large = (item for item in problems.values() if item.ratio > 1 and not _has_declared_unit(logs, item.kind))
-        if first := next(large, None):
-            ambiguity = (
-                f"{summary}, so the unit is ambiguous. {first.message}. If the others have the pool's unit, set "
-                f"{first.kind}_scale = {{ \"*\" = 1 }} under [logs], or pass --{first.kind}-scale '*=1'"
-            )
-            if not is_used.any():
-                return ambiguity
-            self.exclusions.append(f"new episodes are left out, now {(~is_used).sum():,}, because {ambiguity}")
-            is_excluded = ~is_used
-        self.exclusions.append(f"{summary} or an idle robot, and are left out unless check_ranges = false under [logs]")
-        self.exclusions += messages[:_MAX_LISTED_EPISODE_COUNT]
+        undecided = [index for index in found if index not in problems and not is_used[index]]
+        if ambiguity is not None:
+            is_ambiguous = ~is_used
+        else:
+            is_ambiguous = np.isin(np.arange(logs.episode_count), undecided)
+            if undecided:
+                advice = _format_unit_advice(found[undecided[0]], "all episodes have")
+                ambiguity = f"a sample cannot tell large values from slow motion in another unit. {advice}"
+        if (is_excluded := is_excluded | is_ambiguous).all():
+            return ambiguity
+        if ambiguity is not None:
+            self.exclusions.append(f"new episodes are left out, now {is_ambiguous.sum():,}, because {ambiguity}")
+        if problems:
+            cause = f"{summary} or an idle robot, and are left out unless check_ranges = false under [logs]"
+            self.exclusions += [cause, *messages[:_MAX_LISTED_EPISODE_COUNT]]
         self.logs = replace(logs, episodes=logs.episodes[~is_excluded])
         return None
 
@@ -336,10 +347,17 @@ def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
     return replace(logs, episodes=episodes[~is_unfit]) if is_unfit.any() else logs, messages
 
 
-def match_logs(logs: Logs, stem: Stem, used_ids: EpisodeKeys = NO_KEYS) -> MatchedLogs:
+def match_logs(
+    logs: Logs,
+    stem: Stem,
+    used_ids: EpisodeKeys = NO_KEYS,
+    step: Step | None = None,
+    ambiguity_file: UnitAmbiguityFile | None = None,
+) -> MatchedLogs:
     """Select the pool's cameras and state, reorder columns by name, and choose the step by time.
 
     `used_ids` has the ids of the episodes that the site has used. They stay in use if others have an ambiguous unit.
+    `step` is that of an earlier batch of the same logs, whose median frame rate can differ.
     Raises MismatchError with every mismatch that has no unambiguous correction.
     """
     matcher = _Matcher(logs, stem)
@@ -359,7 +377,9 @@ def match_logs(logs: Logs, stem: Stem, used_ids: EpisodeKeys = NO_KEYS) -> Match
         matcher.logs = replace(matcher.logs, actions=actions, states=states)
         if not matcher.mismatches:
             matcher.include_narrower_recordings()
-            unit_mismatch = matcher.exclude_other_units(inputs, used_ids) if logs.options.check_ranges else None
+            unit_mismatch = None
+            if logs.options.check_ranges:
+                unit_mismatch = matcher.exclude_other_units(inputs, used_ids, ambiguity_file)
             matcher.check_ranges(inputs)
             matcher.mismatches += filter(None, [unit_mismatch])
     matcher.check_cameras()
@@ -367,7 +387,7 @@ def match_logs(logs: Logs, stem: Stem, used_ids: EpisodeKeys = NO_KEYS) -> Match
     if logs.listing.is_complete and (unmatched := matcher.logs.find_named_episodes(logs.options.held_out)[1]):
         message = f"`held_out` has {format_names(unmatched)}, expected the name or the path of a usable episode"
         (matcher.exclusions if len(used_ids) else matcher.mismatches).append(message)
-    step = matcher.choose_step()
+    step = step or matcher.choose_step()
     if matcher.mismatches:
         lines = "".join(f"\n  - {mismatch}." for mismatch in matcher.mismatches)
         raise MismatchError(

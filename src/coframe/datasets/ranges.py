@@ -10,6 +10,8 @@ from coframe.datasets.reader import Values
 from coframe.model.inputs import InputColumn, InputSpecification
 
 MAX_MAGNITUDE_RATIO = 12  # Below 57, the ratio of degrees to radians, by a margin for sites with other tasks.
+# In sampled logs without a declared unit. No real episode of the pool's task exceeded it (journal/lazy-indexing.md).
+MAX_SAMPLED_MAGNITUDE_RATIO = 3
 _MIN_SMALL_SHARE = 0.8
 _MAX_MEDIAN_OFFSET = 6  # In widths of the column's public range.
 _MIN_ARM_WIDTH = 3
@@ -49,14 +51,14 @@ def _compare_magnitudes(values: Values, columns: Sequence[InputColumn]) -> tuple
     return magnitudes, pool_magnitudes, ratios
 
 
-def find_unit_ratio(values: Values, columns: Sequence[InputColumn]) -> float | None:
-    """Return the ratio of one episode's `values` to the pool's if it shows another unit.
+def find_unit_ratio(values: Values, columns: Sequence[InputColumn], max_ratio: float) -> float | None:
+    """Return the ratio of one episode's `values` to the pool's if it exceeds `max_ratio`, or shows a smaller unit.
 
     One episode can leave most axes at rest, so small values count only if all columns but the grippers' have them.
     """
     magnitudes, pool_magnitudes, ratios = _compare_magnitudes(values, columns)
     is_comparable = ~np.isnan(ratios)
-    is_large = magnitudes > MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, _compute_range_widths(columns))
+    is_large = magnitudes > max_ratio * np.maximum(pool_magnitudes, _compute_range_widths(columns))
     is_small = ratios < 1 / MAX_MAGNITUDE_RATIO
     if (is_large & is_comparable).any():
         return float(np.median(ratios[is_large & is_comparable]))

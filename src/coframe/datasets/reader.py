@@ -97,6 +97,13 @@ class TrimmingReader(ABC):
         """Return a reader and a location that include those rows, and their count."""
 
 
+@dataclass(frozen=True)
+class MetadataReader:
+    """An `EpisodeReader` whose column names and frame times are in other files than its episodes."""
+
+    metadata_version: bytes  # `describe_metadata` of the recording before it was indexed.
+
+
 class LogEpisode(NamedTuple):
     name: str
     path: str

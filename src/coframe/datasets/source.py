@@ -16,14 +16,15 @@ from coframe.concurrency.background import BackgroundGate
 from coframe.datasets.batch import BatchSettings, EpisodeBatch
 from coframe.datasets.clips import ClipFeatures, ClipKey, join_windows
 from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.features import FeatureReader
-from coframe.datasets.held_out import MIN_EPISODE_COUNT, BatchScope, HeldOutSplit
+from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.datasets.logs import Logs
 from coframe.datasets.matching import MismatchError
 from coframe.datasets.naming import is_camera_named
 from coframe.datasets.options import SamplingWeights, split_names
 from coframe.datasets.progress import use_checkpoint
-from coframe.datasets.reader import LogError, StoreUnavailableError
+from coframe.datasets.reader import LogError, StoreUnavailableError, require_store
 from coframe.datasets.transition_buffer import TransitionBuffer
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
@@ -67,19 +68,23 @@ class LogSource:
         thread_count: int = 1,
         weights: SamplingWeights | None = None,
         index_batch: Callable[[bool], Logs] | None = None,
+        ambiguity_file: UnitAmbiguityFile | None = None,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out.
 
         If `logs` is a sample, it has the episodes for evaluations, and each refill calls `index_batch` for another.
         Its argument is whether this source has checked no such batch yet.
         """
-        self._settings = BatchSettings(stem, feature_cache, split, weights or SamplingWeights(), thread_count)
-        self.batch = EpisodeBatch(logs, self._settings, BatchScope.EVALUATION)
+        weights = weights or SamplingWeights()
+        self._settings = BatchSettings(stem, feature_cache, split, weights, thread_count, ambiguity_file)
+        self.batch = EpisodeBatch(logs, self._settings)
         self.logs, self.adjustments = self.batch.logs, self.batch.adjustments
         self.transition_count = self.batch.estimate_transition_count()  # If none is dropped, unreadable or repeated.
         self._index_batch = None if logs.listing.is_complete else index_batch
         self._latest_batch = self.batch
         self.refill_problem: str | None = None  # Why no new transitions, or only those of `batch`, are loaded.
+        self._initial_ambiguity = self._load_ambiguity()
+        self._later_ambiguity: str | None = None  # It applies to the buffer, so this source gives no more samples.
         self._has_failed_batch, self._needs_first_batch = False, True
         self._held_out_sample: tuple[tuple[int, int, bytes], Episodes] | None = None
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
@@ -90,7 +95,7 @@ class LogSource:
     @property
     def has_changed_episodes(self) -> bool:
         """Whether some episodes are skipped until the logs are listed and indexed again."""
-        return self.batch.has_changed_episodes or self._has_failed_batch
+        return self.batch.has_changed_episodes or self._has_failed_batch or self._later_ambiguity is not None
 
     def summarize_left_out(self) -> list[str]:
         """Return the lines of the first batch, and of the latest one if the logs are sampled."""
@@ -130,13 +135,16 @@ class LogSource:
     def fill_cache(self, transition_count: int, seed: bytes) -> int:
         """Load until the buffer has `transition_count` distinct transitions, if it can. Return how many it has.
 
-        No later eviction leaves fewer than `transition_count`.
+        No later eviction leaves fewer than `transition_count`. Raises MismatchError once a later batch has made the
+        unit ambiguous. A new source then has only the episodes that the site used while its logs were one batch.
         """
         with self._lock:
             self._buffer.min_count = max(self._buffer.min_count, transition_count)
             if len(self._buffer) < transition_count:
                 self._stop_refill()
                 self._fill_buffer(transition_count, create_generator(seed))
+            if self._later_ambiguity is not None:
+                raise MismatchError(f"{self.logs.listing}: {self._later_ambiguity}")
             return self.cached_count
 
     def start_filling(self, transition_count: int, seed: bytes) -> None:
@@ -276,7 +284,8 @@ class LogSource:
             cached_indices = generator.permutation(features.list_cached_clips()).tolist()
             cached_clips = self._read_clips(self.batch, cached_indices, on_frame)
         else:
-            cached_clips = (item for item in features.iterate_earlier_clips() if item[0] not in self._buffer.clips)
+            earlier_clips = () if self._initial_ambiguity else features.iterate_earlier_clips()
+            cached_clips = (item for item in earlier_clips if item[0] not in self._buffer.clips)
         # The bound excludes the cached clips: duplicates among them would use it up again after each restart.
         self._add_clips(cached_clips, math.inf, transition_count)
         if len(self._buffer) < transition_count and not self._gate.is_closed:
@@ -286,6 +295,10 @@ class LogSource:
     def _refill_buffer(self, transition_count: int, generator: np.random.Generator, on_frame: _Callback) -> None:
         self._add_clips(self._draw_clips(self._open_batch() or self.batch, generator, on_frame), transition_count, None)
 
+    def _load_ambiguity(self) -> str | None:
+        with require_store():
+            return file.load_message(self.logs) if (file := self._settings.ambiguity_file) else None
+
     def _open_batch(self) -> EpisodeBatch | None:
         """Return None if the source has only its first batch. After a mismatch, no other is trusted."""
         if self._index_batch is None:
@@ -293,7 +306,11 @@ class LogSource:
         is_first = self._needs_first_batch
         try:
             logs = self._index_batch(is_first)
-            self._latest_batch = EpisodeBatch(logs, self._settings, BatchScope.TRAINING, self.batch.named_keys)
+            try:
+                self._latest_batch = EpisodeBatch(logs, self._settings, self.batch)
+            finally:
+                if self._initial_ambiguity is None:
+                    self._later_ambiguity = self._later_ambiguity or self._load_ambiguity()
         except StoreUnavailableError:
             raise
         except MismatchError as error:

@@ -25,6 +25,7 @@ from coframe.site.settings import SiteSettings, check_sources, format_sources
 
 CACHE_DIRECTORY_NAME = ".coframe-cache"
 HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
+UNIT_AMBIGUITY_FILE_NAME = ".coframe-unit-ambiguity.json"
 MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
 LISTING_TIMEOUT_S = 5.0  # The daemon lists the rest in the background.
 MIN_SAMPLED_FRAME_COUNT = 512_000  # Four times the default of min_transition_count.

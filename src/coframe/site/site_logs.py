@@ -19,6 +19,7 @@ from coframe.concurrency.background import BackgroundGate
 from coframe.datasets import LogError, Logs, LogSource
 from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache
+from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.held_out import HeldOutSplit
 from coframe.datasets.progress import use_checkpoint
 from coframe.datasets.reader import StoreUnavailableError
@@ -43,6 +44,7 @@ from coframe.site.site_inputs import (
     CACHE_DIRECTORY_NAME,
     HELD_OUT_FILE_NAME,
     MAX_INDEX_SHARE,
+    UNIT_AMBIGUITY_FILE_NAME,
     create_index_cache,
     hash_match,
     index_batch,
@@ -255,6 +257,7 @@ class SiteLogs:
             thread_count=thread_count,
             weights=settings.sampling,
             index_batch=index_next_batch,
+            ambiguity_file=None if self._split else UnitAmbiguityFile(self._directory / UNIT_AMBIGUITY_FILE_NAME),
         )
 
     def _add_action_keys(self, action_keys: dict[str, tuple[str, ...]]) -> None:
@@ -393,9 +396,9 @@ class SiteLogs:
                 cause = f"unreadable or missing episodes or files: {len(problems):,}, such as: {problems[0]}"
                 raise DisclosureError(f"{cause}; without them, {error}") from error
             raise
-        cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
         source = self._source
         with self._discard_index_on_error():
+            cached_count = source.fill_cache(get_required_transition_count(policy, count), seed)
             if cached_count:  # Otherwise the sample's error names the cause.
                 check_transition_count(cached_count, count, policy)
             transitions = source.sample_transitions(count, seed)
