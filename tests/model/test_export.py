@@ -179,3 +179,18 @@ def test_other_files_are_refused(path):
     safetensors.numpy.save_file({"weight": np.zeros(1)}, path)
     with pytest.raises(IntegrityError, match="coframe_format None"):
         WorldModel.load(path)
+
+
+@pytest.mark.parametrize("shape", [(0, 9, 7, 3), (1, 1, 3), (2, 3, 37, 5, 3), (601, 333, 3)])
+@pytest.mark.parametrize("size", [(1, 2), (16, 16), (40, 3)])
+def test_resized_pixel_is_the_rounded_mean_of_its_box(shape, size):
+    def select_box(index, axis):
+        start, stop = (edge * frames.shape[axis] // size[axis + 3] for edge in (index, index + 1))
+        return slice(start, max(stop, start + 1))
+
+    frames = np.random.default_rng(0).integers(0, 256, shape, np.uint8)[..., ::-1, :]
+    resized = resize_frames(frames, *size)
+    assert resized.shape == (*shape[:-3], *size, 3)
+    for row, column in np.ndindex(size):
+        means = frames[..., select_box(row, -3), select_box(column, -2), :].mean(axis=(-3, -2))
+        np.testing.assert_array_equal(resized[..., row, column, :], np.floor(means + 0.5))

@@ -20,6 +20,7 @@ from coframe.datasets.reader import Frame, FrameHandler, LogError, MetadataReade
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
+_CACHED_EPISODE_COUNT = 8  # One for each decoder thread. The held-out split reads an episode's rows several times.
 _IMAGES_PER_BATCH = 16
 _ROWS_PER_BATCH = 8192
 _READ_BUFFER_SIZE = 1 << 20
@@ -62,8 +63,13 @@ def open_parquet(path: Path, **options: Any) -> Iterator[parquet.ParquetFile]:
         yield parquet_file
 
 
+def _get_file_version(path: Path) -> tuple[int, int, int]:
+    status = path.stat()
+    return status.st_mtime_ns, status.st_ctime_ns, status.st_size
+
+
 @lru_cache(_CACHED_FOOTER_COUNT)
-def _parse_footer(path: Path, *_version: int) -> Footer:
+def _parse_footer(path: Path, _version: object) -> Footer:
     with open_parquet(path) as file:
         metadata = file.metadata
     column_index = [column.path for column in metadata.schema].index("episode_index")
@@ -77,8 +83,7 @@ def _parse_footer(path: Path, *_version: int) -> Footer:
 
 def read_footer(path: Path) -> Footer:
     with attribute_errors(path):
-        status = path.stat()
-        return _parse_footer(path, status.st_mtime_ns, status.st_ctime_ns, status.st_size)
+        return _parse_footer(path, _get_file_version(path))
 
 
 def _convert_column(table: pyarrow.Table, key: str) -> Values:
@@ -104,11 +109,14 @@ class EpisodeRows(NamedTuple):
 def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
     """Read the columns `keys`, and the timestamps if they exist. Without frame_index, frames are in row order."""
     path = root / location.data_path
+    with attribute_errors(path):
+        return _parse_rows(path, location._replace(videos=()), tuple(keys), _get_file_version(path))
+
+
+@lru_cache(_CACHED_EPISODE_COUNT)
+def _parse_rows(path: Path, location: Location, keys: Sequence[str], _version: object) -> EpisodeRows:
     footer = read_footer(path)
-    with (
-        attribute_errors(path),
-        open_parquet(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE) as file,
-    ):
+    with open_parquet(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE) as file:
         # pyarrow ignores the names of absent columns.
         names = list({"episode_index", "frame_index", "timestamp", *keys})
         row_groups, batches, row_indices, first_row = footer.find_row_groups(location.episode_index), [], [], 0
@@ -256,13 +264,12 @@ class LeRobotReader(MetadataReader):
     def read_images(
         self, location: Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler
     ) -> None:
-        rows = read_rows(self.root, location, [])
         if (video := location.videos[camera_index]) is not None:
             times = np.array(video.frame_ticks) * video.tick_s
             time_ranges = [times[frames.start : frames.stop] for frames in ranges]
             _decode_video(self.root / video.path, time_ranges, video.tick_s / 2, on_frame)
             return
-        path = self.root / location.data_path
+        path, rows = self.root / location.data_path, read_rows(self.root, location, [])
         row_indices = [rows.row_indices[index] for frames in ranges for index in frames]
         with attribute_errors(path):
             for data in _iterate_images(path, location.episode_index, self.cameras[camera_index], row_indices):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.model import _native
 from coframe.model.formats import STEM_LIMIT, Int16Array, Int32Array, ShapeError, check_shape, shift_right
 from coframe.model.frame_encoder import MAX_INPUT_SIDE, FrameEncoder
 from coframe.model.inputs import InputSpecification
@@ -23,38 +24,15 @@ CameraFrames = NDArray[np.uint8] | Sequence[NDArray[np.uint8]]
 """RGB frames [..., H, W, 3] of one camera, or a list with one such array for each camera."""
 
 
-def _sum_boxes(values: NDArray[Any], axis: int, box_count: int) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
-    """Return the sums of `box_count` boxes along `axis`, and their sizes. Loops over the fewer of boxes and offsets."""
-    edges = np.arange(box_count + 1) * values.shape[axis] // box_count
-    # Where a frame is smaller than the target, a box would be empty and takes the nearest pixel instead.
-    starts, sizes, leading_axes = edges[:-1], np.maximum(np.diff(edges), 1), (slice(None),) * axis
-    if box_count < sizes.max():  # Each NumPy call releases the GIL, so few calls let decoding threads scale.
-        if values.dtype != np.uint8:
-            return np.add.reduceat(values, starts, axis, np.uint32), sizes
-        if sizes.min() == sizes.max() <= 2**16 // 255:
-            shape = (*values.shape[:axis], box_count, int(sizes[0]), *values.shape[axis + 1 :])
-            return values.reshape(shape).sum(axis + 1, np.uint16).astype(np.uint32), sizes
-        boxes = (values[(*leading_axes, slice(start, start + size))] for start, size in zip(starts, sizes, strict=True))
-        return np.stack([box.sum(axis, np.uint32) for box in boxes], axis), sizes
-    sums = values.take(starts, axis).astype(np.uint32)
-    for offset in range(1, sizes.max()):
-        part = values.take(starts + offset, axis, mode="clip")
-        part[(*leading_axes, sizes <= offset)] = 0
-        sums += part
-    return sums, sizes
-
-
 def resize_frames(frames: NDArray[np.uint8], height: int, width: int) -> NDArray[np.uint8]:
     """Resize [..., H, W, 3] frames to [..., height, width, 3] by the rounded mean of each box of pixels."""
     if frames.ndim < 3 or frames.shape[-1] != 3 or frames.dtype != np.uint8 or 0 in frames.shape[-3:]:
         raise ShapeError(f"frames are {frames.dtype} with shape {frames.shape}, expected uint8 (..., height, width, 3)")
     if frames.shape[-3:-1] == (height, width):
         return frames
-    bands, heights = _sum_boxes(frames, frames.ndim - 3, height)
-    sums, widths = _sum_boxes(bands, frames.ndim - 2, width)
-    areas = np.outer(heights, widths.repeat(3)).astype(np.uint32).reshape(height, width, 3)
-    resized: NDArray[np.uint8] = ((sums + areas // 2) // areas).astype(np.uint8)
-    return resized
+    batch = np.ascontiguousarray(frames).reshape(-1, *frames.shape[-3:])
+    _native.resize_frames(batch, resized := np.empty((len(batch), height, width, 3), np.uint8))
+    return resized.reshape(*frames.shape[:-3], height, width, 3)
 
 
 def center_pixels(frames: NDArray[np.uint8]) -> Int16Array:

@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "instruction.h"
+#include "resize.h"
 
 #define CAPSULE_NAME "coframe.model.program"
 
@@ -131,7 +132,33 @@ static PyObject *list_kernels(PyObject *module, PyObject *unused) {
     return names;
 }
 
+static int is_frame_array(const Py_buffer *view) {
+    return view->ndim == 4 && view->itemsize == 1 && view->shape[1] && view->shape[2] && view->shape[3] == 3;
+}
+
+static PyObject *resize_frame_array(PyObject *module, PyObject *arguments) {
+    PyObject *frames_object, *resized_object, *result = NULL;
+    Py_buffer frames, resized;
+    if (!PyArg_ParseTuple(arguments, "OO", &frames_object, &resized_object)) return NULL;
+    if (PyObject_GetBuffer(frames_object, &frames, PyBUF_CONTIG_RO)) return NULL;
+    if (PyObject_GetBuffer(resized_object, &resized, PyBUF_CONTIG)) return PyBuffer_Release(&frames), NULL;
+    if (is_frame_array(&frames) && is_frame_array(&resized) && frames.shape[0] == resized.shape[0]) {
+        int has_run;
+        Py_BEGIN_ALLOW_THREADS
+        has_run = resize_frames(frames.buf, frames.shape[0], frames.shape[1], frames.shape[2], resized.buf,
+                                resized.shape[1], resized.shape[2]);
+        Py_END_ALLOW_THREADS
+        result = has_run ? Py_NewRef(Py_None) : PyErr_NoMemory();
+    } else {
+        PyErr_SetString(PyExc_ValueError, "expected two uint8 arrays [frame, row, column, 3] with equal frame counts");
+    }
+    PyBuffer_Release(&frames);
+    PyBuffer_Release(&resized);
+    return result;
+}
+
 static PyMethodDef methods[] = {
+    {"resize_frames", resize_frame_array, METH_VARARGS, NULL},
     {"compile_program", compile_program, METH_VARARGS, NULL},
     {"run_program", run_program, METH_VARARGS, NULL},
     {"list_kernels", list_kernels, METH_NOARGS, NULL},
