@@ -5,6 +5,7 @@ import shutil
 from contextlib import closing
 from dataclasses import replace
 from itertools import pairwise
+from types import SimpleNamespace
 
 import h5py
 import numpy as np
@@ -124,6 +125,17 @@ def test_caches_stay_within_the_disk_space_that_a_round_leaves(tmp_path):
         paths = list((tmp_path / CACHE_DIRECTORY_NAME).iterdir())
         assert 0.8 * free_size < sum(path.stat().st_size for path in paths) <= free_size
         assert all(path.stat().st_mode & 0o077 == 0 for path in paths)
+
+
+def test_restart_with_the_large_preset_and_the_default_disk_limit_decodes_nothing(tmp_path, monkeypatch, read_counts):
+    round_size = compute_round_size(create_open_config(MODEL_PRESETS["large"], Recipe()))
+    monkeypatch.setattr("coframe.site.site_logs.compute_round_size", lambda _: round_size)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=10**10))
+    write_random_logs(tmp_path / "logs/a.hdf5", 2)
+    for expects_reads in (True, False):
+        read_counts.clear()
+        with open_source(tmp_path) as source:
+            assert (source.fill_cache(58, b""), bool(read_counts)) == (58, expects_reads)
 
 
 @pytest.mark.parametrize("position", [0, 0.3, 0.6, 0.9])

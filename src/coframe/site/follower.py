@@ -32,7 +32,7 @@ from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import RoundAbandonedError, abandon_rounds
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.evidence import Evidence, Violation, save_evidence
-from coframe.site.options import SiteOptions
+from coframe.site.options import MIN_CACHE_SHARE, SiteOptions
 from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import SiteStore
 from coframe.site.update_chain import find_update_chain
@@ -250,7 +250,7 @@ class PoolFollower:
         """Copy the best weights while the site holds them. After a restore, no other copy may exist."""
         path, limit = self.store.work_directory / BEST_WEIGHTS_FILE_NAME, self.options.max_disk_bytes
         entry = self._roster_entries.get(record.roster)
-        has_space = limit is None or round_size + record.best_weights.size <= limit
+        has_space = limit is None or round_size + record.best_weights.size <= (1 - MIN_CACHE_SHARE) * limit
         with suppress(OSError):
             if entry is None or not is_weights_replica(entry) or not has_space:
                 self._best_weights_digest = None

@@ -29,6 +29,7 @@ from coframe.site.advice import get_advice
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.input_transform import OFFSET_SAMPLE_COUNT, InputTransform, is_centered, load_camera_record
 from coframe.site.local_gates import predict_refusal
+from coframe.site.options import MIN_CACHE_SHARE
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.scene_differences import remove_scene_differences
 from coframe.site.settings import SiteSettings
@@ -211,7 +212,9 @@ class LogContributor(Contributor):
 
     def protect_files(self, directory: Path) -> None:
         with self._suspend_background():
-            save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
+            save_trace_checksums(
+                directory, self.thread_count, int((1 - MIN_CACHE_SHARE) * self._settings.max_disk_gb * 1e9)
+            )
 
     def restore_files(self, directory: Path) -> None:
         restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)

@@ -7,6 +7,8 @@ from coframe.client.connection import ClientOptions
 from coframe.client.pool_cache import PoolCache
 from coframe.site.disclosure_policy import DisclosurePolicy
 
+MIN_CACHE_SHARE = 0.04  # Of max_disk_gb. The caches get it before a round's optional files, if the round leaves it.
+
 
 @dataclass(frozen=True)
 class SiteOptions:

@@ -39,6 +39,7 @@ from coframe.site.input_transform import load_camera_adapter
 from coframe.site.log_usage import LogUsage, load_log_usage, save_log_usage
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
 from coframe.site.model_limits import compute_round_size
+from coframe.site.options import MIN_CACHE_SHARE
 from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.site.site_inputs import (
     CACHE_DIRECTORY_NAME,
@@ -348,9 +349,11 @@ class SiteLogs:
     def _limit_caches(self, config: PoolConfig) -> None:
         """Leave room for the rounds of ``config``, both within ``max_disk_gb`` and on the file system."""
         max_size = int(self._settings.max_disk_gb * 1e9)
-        reserved_size = _ROUND_SIZE_FACTOR * compute_round_size(config)
-        free_size = max(0, max_size - reserved_size)
-        index_size = min(free_size, int(MAX_INDEX_SHARE * max_size))
+        round_size = compute_round_size(config)
+        min_size = max(0, min(max_size - round_size, int(MIN_CACHE_SHARE * max_size)))
+        free_size = max(min_size, max_size - _ROUND_SIZE_FACTOR * round_size)
+        reserved_size = max(round_size, max_size - free_size)
+        index_size = min(free_size // 2, int(MAX_INDEX_SHARE * max_size))
         # The features are evicted first: they are far larger than the index.
         self._feature_cache.set_max_size(free_size - min(index_size, self._index_cache.get_size()), reserved_size)
         self._index_cache.set_max_size(index_size, reserved_size)
