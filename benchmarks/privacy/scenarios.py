@@ -10,7 +10,7 @@ import numpy as np
 
 from coframe.aggregation.definition import PoolDefinition
 from coframe.datasets import Logs, open_logs, read_public_data
-from coframe.datasets.clips import ClipReader
+from coframe.datasets.clips import ClipFeatures, ClipReader, join_windows
 from coframe.datasets.steps import Step
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.formats import BIAS_INPUT
@@ -66,7 +66,7 @@ def read_logged_episodes(logs: Logs, stem: Stem, indices: tuple[int, ...]) -> tu
     reader = ClipReader(subset, stem.frame_size, Step(stem.frame_stride), 1)
     clips = [reader.read_clip(index) for index in range(reader.clip_count)]
     frames = np.unique(np.concatenate([clip.frames[0] for clip in clips]), axis=0)
-    return reader.cut_windows(stem, clips), describe_frames(stem, frames)
+    return join_windows([ClipFeatures.from_clip(clip, stem) for clip in clips]), describe_frames(stem, frames)
 
 
 class WarehouseScenario:

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from coframe.datasets import LogOptions, open_logs
-from coframe.datasets.ros import bag, signals, video_scan
+from coframe.datasets.ros import bag, container, signals, video_scan
+from coframe.datasets.ros.h264 import START_CODE
 from coframe.datasets.ros.mcap_container import McapContainer
 from tests.logs import bag_writers
 from tests.logs.indexed_writers import VISIBLE_LOSSES, encode_stream, list_video_messages, read_frame_ids
@@ -41,6 +42,32 @@ def test_indexing_reads_a_small_part_of_a_regular_topic(tmp_path, monkeypatch):
     indexed_count = len(read_ranges)
     assert read_frame_ids(tmp_path, frames) == set(range(FRAME_COUNT))
     assert indexed_count < 0.2 * len(read_ranges)
+
+
+@pytest.mark.parametrize("variant", ["stalls", "cut short", "no chunks"])
+def test_indexing_reads_a_small_part_of_an_irregular_bag(tmp_path, monkeypatch, variant):
+    def record_call(container, start, stop, read_bytes=McapContainer._read_bytes):
+        is_read[start:stop] = True
+        return read_bytes(container, start, stop)
+
+    packets, frames = encode_stream("h264", FRAME_COUNT)
+    filler = START_CODE + b"\x0c" + np.random.default_rng(0).integers(1, 256, 2000, np.uint8).tobytes()
+    deliveries = [(index, 30 * (variant == "stalls" and index % 100 == 50)) for index in range(FRAME_COUNT)]
+    times_ms = (40 * np.arange(1, FRAME_COUNT + 1)).tolist()
+    messages = list_video_messages("h264", [packet + filler for packet in packets], times_ms, deliveries)
+    monkeypatch.setattr(container, "UNCHUNKED_BLOCK_SIZE", 8000)
+    path = bag_writers.write_mcap(tmp_path, messages, chunk_size=8000, use_chunking=variant != "no chunks")
+    if variant == "cut short":
+        path.write_bytes(path.read_bytes()[:-100_000])
+    is_read = np.zeros(path.stat().st_size, bool)
+    with monkeypatch.context() as patch:
+        patch.setattr(McapContainer, "_index_chunk", lambda *_: None, raising=False)
+        [expected_count] = open_logs(tmp_path).episodes.frame_counts
+    lower_limits(monkeypatch)
+    monkeypatch.setattr(McapContainer, "_read_bytes", record_call)
+    [frame_count] = open_logs(tmp_path).episodes.frame_counts
+    assert is_read.mean() < 0.3 and frame_count == expected_count > FRAME_COUNT / 2
+    assert read_frame_ids(tmp_path, frames) == set(range(frame_count))
 
 
 @pytest.mark.parametrize("codec", CODECS)

@@ -55,8 +55,9 @@ class EpisodeBatch:
         A later batch takes from `evaluation_batch` the step, and the keys of the episodes that `held_out` names.
         """
         self._settings, self._split = settings, settings.split
+        self.step: Step
         self.named_keys: EpisodeKeys = evaluation_batch.named_keys if evaluation_batch else NO_KEYS
-        step: Step | None = evaluation_batch.step if evaluation_batch else None
+        step = evaluation_batch.step if evaluation_batch else None
         scope = BatchScope.TRAINING if evaluation_batch else BatchScope.EVALUATION
         self._scope, split = BatchScope.ALL if logs.listing.is_complete else scope, settings.split
         with require_store():

@@ -208,14 +208,6 @@ class ClipReader:
     def create_empty_error(self) -> LogError:
         return LogError(f"no episode of {self.logs.path} can be read: {next(iter(self.failures.values()), '')}")
 
-    def cut_windows(self, stem: Stem, clips: Sequence[Clip]) -> Episodes:
-        """Return the features of every window of `clips`, in recording order."""
-        if not clips:
-            raise self.create_empty_error()
-        return join_windows(
-            [ClipFeatures.from_clip(clip, stem) for clip in sorted(clips, key=lambda clip: clip.clip_index)]
-        )
-
 
 def permute_lazily(count: int, generator: np.random.Generator) -> Iterator[int]:
     """Yield a uniform permutation of range(count) by Fisher-Yates, in time and memory proportional to the yield."""

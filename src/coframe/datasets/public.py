@@ -167,17 +167,19 @@ def read_public_data(
     return model, stem, join_windows(features)
 
 
-def read_public_episodes(logs: Logs, stem: Stem) -> Episodes:
-    """Like the sample of `read_public_data`, for a given `stem`. Raises MismatchError as for a site's logs."""
+def _open_source(logs: Logs, stem: Stem, event: str) -> LogSource:
     source = LogSource(logs, stem, thread_count=_count_threads())
     for message in source.logs.findings.summarize() + source.adjustments:
-        structlog.get_logger().info("public logs", note=message)
-    return join_windows(source.sample_clips(_MAX_WINDOW_COUNT, b"public").clips)
+        structlog.get_logger().info(event, note=message)
+    return source
+
+
+def read_public_episodes(logs: Logs, stem: Stem) -> Episodes:
+    """Like the sample of `read_public_data`, for a given `stem`. Raises MismatchError as for a site's logs."""
+    return join_windows(_open_source(logs, stem, "public logs").sample_clips(_MAX_WINDOW_COUNT, b"public").clips)
 
 
 def read_validation_episodes(logs: Logs, stem: Stem) -> Episodes:
     """Return a bounded sample of windows of an administrator's logs. Raises MismatchError as for a site's logs."""
-    source = LogSource(logs, stem, thread_count=_count_threads())
-    for message in source.logs.findings.summarize() + source.adjustments:
-        structlog.get_logger().info("validation logs", note=message)
+    source = _open_source(logs, stem, "validation logs")
     return source.sample_episodes(_MAX_VALIDATION_WINDOW_COUNT, HORIZON, b"validation")

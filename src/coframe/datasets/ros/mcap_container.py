@@ -23,6 +23,7 @@ from coframe.datasets.store import StoreFile
 _MAGIC = b"\x89MCAP0\r\n"
 _RECORD_PREFIX = struct.Struct("<BQ")  # Opcode and length.
 _MESSAGE_PREFIX = struct.Struct("<H4xQ8x")  # Channel and log time.
+_CHUNK_PREFIX = struct.Struct("<16xQ")  # The uncompressed size.
 _MESSAGE_INDEX_PREFIX = struct.Struct("<HI")  # Channel, and the size of the pairs of log time and offset.
 
 
@@ -47,6 +48,16 @@ def _expand_chunks(data: bytes) -> Iterator[tuple[int, memoryview]]:
             yield from _split_records(stream.read(size))
         else:
             yield opcode, content
+
+
+def _parse_message_indexes(data: bytes) -> dict[int, list[int]]:
+    """Return the log times of one chunk by channel, in the order of its messages."""
+    times = {}
+    for _, content in _split_records(data):
+        channel_id, size = _MESSAGE_INDEX_PREFIX.unpack_from(content)
+        entries = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size).reshape(-1, 2)
+        times[channel_id] = entries[np.argsort(entries[:, 1]), 0].tolist()
+    return times
 
 
 class McapContainer:
@@ -78,7 +89,10 @@ class McapContainer:
             summary = SeekingReader(self._file).get_summary()
         if summary is None or not self._read_message_indexes(summary, index):
             index = ContainerIndex()
-            summary = self._scan_records(index)
+            summary = self._scan_records(index, uses_message_indexes=summary is None)
+            has_schemas = all(item.schema_id in (0, *summary.schemas) for item in summary.channels.values())
+            if not (has_schemas and index.times.keys() <= summary.channels.keys()):  # A skipped chunk defines them.
+                summary = self._scan_records(index := ContainerIndex(), uses_message_indexes=False)
         for channel in summary.channels.values():
             schema = summary.schemas.get(channel.schema_id) or records.Schema(id=0, data=b"", encoding="", name="")
             index.channels[channel.id] = Channel(
@@ -96,34 +110,31 @@ class McapContainer:
         file = self._file.raw
         parts = file.read_ranges(ranges) if isinstance(file, StoreFile) else starmap(self._read_bytes, ranges)
         for chunk, stop, part in zip(chunks, stops, parts, strict=True):
-            times = {}
-            for _, content in _split_records(part):
-                channel_id, size = _MESSAGE_INDEX_PREFIX.unpack_from(content)
-                entries = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size).reshape(-1, 2)
-                times[channel_id] = entries[np.argsort(entries[:, 1]), 0].tolist()
-            index.add_block(chunk.chunk_start_offset, stop, chunk.uncompressed_size, times)
+            index.add_block(chunk.chunk_start_offset, stop, chunk.uncompressed_size, _parse_message_indexes(part))
         message_count = sum(map(len, index.times.values()))
         is_complete = summary.statistics is None or summary.statistics.message_count == message_count
         return message_count > 0 and is_complete and index.times.keys() <= summary.channels.keys()
 
-    def _scan_records(self, index: ContainerIndex) -> Summary:
+    def _scan_records(self, index: ContainerIndex, uses_message_indexes: bool) -> Summary:
         """Fill `index` from the data section, up to the first record that is incomplete or corrupt."""
         summary, builder, start = Summary(), BlockBuilder(index), len(_MAGIC)
         try:
             while True:
-                opcode, length = _RECORD_PREFIX.unpack(self._read_bytes(start, start + _RECORD_PREFIX.size))
-                stop = start + _RECORD_PREFIX.size + length
+                opcode, stop = self._locate_record(start)
                 if opcode in (Opcode.DATA_END, Opcode.FOOTER):
                     break
                 if opcode == 0 or stop > self._size:  # After a power loss, a file can end in zeros.
                     raise EOFError
-                times, size = self._scan_record(start, stop, summary)
                 if opcode == Opcode.MESSAGE:
-                    [(channel_id, [time])] = times.items()
-                    builder.add_message(channel_id, time, start, stop, size)
+                    channel_id, time = self._read_content_prefix(start, stop, _MESSAGE_PREFIX)
+                    builder.add_message(channel_id, time, start, stop, stop - start - _RECORD_PREFIX.size)
                 elif opcode == Opcode.CHUNK:
+                    indexed = self._index_chunk(start, stop, summary) if uses_message_indexes else None
+                    times, size = indexed or self._scan_record(start, stop, summary)
                     builder.end_block()
                     index.add_block(start, stop, size, times)
+                elif opcode in (Opcode.SCHEMA, Opcode.CHANNEL):
+                    self._scan_record(start, stop, summary)
                 start = stop
         except OSError:
             raise
@@ -131,6 +142,31 @@ class McapContainer:
             index.truncation = f"it has no intact record at byte {start:,} of {self._size:,}"
         builder.end_block()
         return summary
+
+    def _locate_record(self, start: int) -> tuple[int, int]:
+        """Return the opcode and the end of the record at byte `start`. The opcode is 0 at the end of the file."""
+        prefix = self._read_bytes(start, start + _RECORD_PREFIX.size)
+        opcode, length = _RECORD_PREFIX.unpack(prefix) if len(prefix) == _RECORD_PREFIX.size else (0, 0)
+        return opcode, start + _RECORD_PREFIX.size + length
+
+    def _read_content_prefix(self, start: int, stop: int, prefix: struct.Struct) -> tuple[int, ...]:
+        start += _RECORD_PREFIX.size
+        return prefix.unpack(self._read_bytes(start, min(stop, start + prefix.size)))
+
+    def _index_chunk(self, start: int, stop: int, summary: Summary) -> tuple[dict[int, list[int]], int] | None:
+        """Like `_scan_record`, from the message indexes after the chunk. None if they may be incomplete.
+
+        None also if a channel is unknown, because the chunk then defines it.
+        """
+        index_stop = stop
+        while (record := self._locate_record(index_stop))[0] == Opcode.MESSAGE_INDEX:
+            index_stop = record[1]
+        if record[0] not in (Opcode.CHUNK, Opcode.DATA_END) or index_stop == stop:
+            return None
+        times = _parse_message_indexes(self._read_bytes(stop, index_stop))
+        if not times.keys() <= summary.channels.keys():
+            return None
+        return times, self._read_content_prefix(start, stop, _CHUNK_PREFIX)[0]
 
     def _scan_record(self, start: int, stop: int, summary: Summary) -> tuple[dict[int, list[int]], int]:
         """Add the record's schemas and channels to `summary`. Return its log times by channel, and its size."""

@@ -12,6 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from coframe.datasets.reader import Values
 from coframe.datasets.ros.av1 import OrderHints, has_sequence_header
+from coframe.datasets.ros.clock import compute_running_minimum
 from coframe.datasets.ros.container import LOSS_PERIODS, Times, estimate_period
 from coframe.datasets.ros.decoding import get_data, get_sequence_number, get_stamp
 from coframe.datasets.ros.h264 import START_CODE, FrameNumbers
@@ -22,6 +23,8 @@ _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
 _MAX_FALLING_STAMP_SHARE = 0.1  # With B-frames, more of them fall.
 _CONTEXT_MESSAGE_COUNT = 256  # Several GOPs, which show the usual rate and size.
+_MAX_STALL_MESSAGE_COUNT = 8
+_MAX_STALL_SHARE = 0.1  # Of the intervals. With more irregular ones, each message can have a copy.
 _RATE_TOLERANCE = 0.1  # Jitter alone changes a local period by less than this share.
 
 
@@ -80,14 +83,18 @@ def _find_long_intervals(stamps: Times) -> tuple[NDArray[np.bool_], NDArray[np.b
 
 
 def find_irregular_parts(times: Times) -> list[Times]:
-    """Return the start of a topic, and the context of each log time that is off its full rate.
+    """Return the start of a topic, and the context of each lasting shift of its log times against its full rate.
 
-    A lost or repeated message nearly always shows there. The context grows with their number, so that the messages
-    at the full rate are never a negligible part.
+    A lost or repeated message nearly always causes one, unlike a stall of the recorder. The context grows with their
+    number, so that the messages at the full rate are never a negligible part.
     """
     intervals = np.diff(times).astype(np.float64)
     period = np.quantile(_estimate_local_periods(intervals), 0.1) if len(intervals) else 0
-    indices = np.append(0, np.flatnonzero((intervals > LOSS_PERIODS * period) | (intervals <= period / 2)))
+    is_irregular = (intervals > LOSS_PERIODS * period) | (intervals <= period / 2)
+    if is_irregular.sum() < _MAX_STALL_SHARE * len(intervals):
+        phases = compute_running_minimum(times - times[0] - period * np.arange(len(times)), _MAX_STALL_MESSAGE_COUNT)
+        is_irregular = np.abs(np.diff(phases)) >= period / 2
+    indices = np.append(0, np.flatnonzero(is_irregular))
     context_count = _CONTEXT_MESSAGE_COUNT + len(indices) // 4
     groups = np.split(indices, np.flatnonzero(np.diff(indices) > 2 * context_count) + 1)
     return [times[max(0, group[0] - context_count) : group[-1] + context_count + 1] for group in groups]
