@@ -33,14 +33,18 @@ class CameraMap(NamedTuple):
         return CameraMap(np.linalg.pinv(np.vstack([self.warp, [0, 0, 1]]))[:2], np.linalg.pinv(self.colors))
 
     def _list_taps(self, frame_size: tuple[int, ...]) -> list[tuple[NDArray[np.intp], Float32Array]]:
-        """Return the source index and the weight of each output pixel, for the 4 bilinear taps. The border repeats."""
+        """Return the source index and the weight of each output pixel, for the 4 bilinear taps.
+
+        A source outside the frame has the weight 0. Repeating the border would show motion that no action explains.
+        """
         size = np.array(frame_size)[:, None]
         points = (2 * np.indices(frame_size).reshape(2, -1) + 1) / size - 1
-        sources = ((self.warp[:, :2] @ points + self.warp[:, 2:] + 1) * size / 2 - 0.5).clip(0, size - 1)
+        sources = (self.warp[:, :2] @ points + self.warp[:, 2:] + 1) * size / 2 - 0.5
         taps = []
         for corner in np.ndindex(2, 2):
             coordinates = np.floor(sources).astype(np.intp) + np.array(corner)[:, None]
-            weights = (1 - np.abs(sources - coordinates)).prod(axis=0).astype(np.float32)
+            is_inside = (coordinates >= 0) & (coordinates < size)
+            weights = (is_inside * (1 - np.abs(sources - coordinates))).prod(axis=0).astype(np.float32)
             taps.append((np.ravel_multi_index(tuple(coordinates), frame_size, "clip"), weights[:, None, None]))
         return taps
 
