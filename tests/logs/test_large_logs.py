@@ -24,6 +24,7 @@ from coframe.datasets import (
     MismatchError,
     catalog,
     discovery,
+    episode_keys,
     hdf5,
     listing,
     open_logs,
@@ -323,6 +324,22 @@ def test_interrupted_listing_resumes_after_its_last_page(tmp_path, logs_director
     for item in (resumed, Catalog([logs_directory], cache)):
         assert [name for _, page in item.list_pages() for name in page.decode_names()] == expected_names
     assert listed_names == expected_names[50:]
+
+
+def test_interrupted_split_reads_no_episode_again(tmp_path, logs_directory, monkeypatch):
+    def record_call(episode, *arguments, compute_key=episode_keys._compute_content_key, **options):
+        if len(read_paths) == max_read_count:
+            raise KeyboardInterrupt
+        read_paths.append(episode.path)
+        return compute_key(episode, *arguments, **options)
+
+    read_paths, max_read_count = [], 100
+    monkeypatch.setattr(episode_keys, "_compute_content_key", record_call)
+    with pytest.raises(KeyboardInterrupt):
+        open_source(tmp_path)
+    max_read_count = None
+    with open_source(tmp_path) as source:
+        assert (len(read_paths), len(set(read_paths)), source.held_out_episode_count) == (160, 160, 16)
 
 
 def test_rounds_go_on_during_a_rescan_which_then_adds_the_new_recordings(tmp_path, logs_directory, monkeypatch):

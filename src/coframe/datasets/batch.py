@@ -9,8 +9,8 @@ import numpy as np
 
 from coframe.aggregation.validation import HORIZON
 from coframe.datasets.clips import ClipReader, count_windows
-from coframe.datasets.disk_cache import READER_VERSION, DiskCache
-from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, compute_version_keys
+from coframe.datasets.disk_cache import READER_VERSION, DiskCache, derive_key
+from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, KeyCache, compute_version_keys
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.features import FeatureReader
@@ -76,8 +76,9 @@ class EpisodeBatch:
         logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
         transition_counts, window_counts = (count_windows(episodes, self.step, steps) for steps in (1, HORIZON))
         is_eligible = (window_counts > 0) & (not logs.options.held_out)
+        key_cache = logs.index_cache and KeyCache(logs.index_cache, derive_key(logs.options, logs.selection))
         self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
-            episodes, transition_counts, is_eligible, reading_key, self._scope
+            episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache
         )
         self.is_assigned, exclusions = ~is_ambiguous, []
         if logs.options.held_out:

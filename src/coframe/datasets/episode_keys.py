@@ -3,11 +3,13 @@
 from collections.abc import Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.disk_cache import DiskCache, derive_key
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.progress import ProgressLog
 from coframe.datasets.reader import BagReader, Frame, LogError, TrimmingReader, Values, require_store
@@ -147,21 +149,35 @@ def compute_ending_keys(episodes: EpisodeTable, content_keys: EpisodeKeys) -> Ep
     return np.fromiter(map(_compute_ending_key, episodes, content_keys.tolist()), np.uint64, len(episodes))
 
 
+class KeyCache(NamedTuple):
+    """Saves each episode's `ContentKeys` at once. The sides are stored only after all of a batch's keys are known."""
+
+    cache: DiskCache
+    inputs_key: bytes  # Of the options and the selected cameras and actions.
+
+
 def compute_content_keys(
-    episodes: EpisodeTable, thread_count: int, short_episodes: EpisodeKeys | None = None
+    episodes: EpisodeTable, thread_count: int, short_episodes: EpisodeKeys = NO_KEYS, key_cache: KeyCache | None = None
 ) -> tuple[NDArray[np.void], dict[int, str]]:
     """Return each episode's `ContentKeys`. Also return why an episode has none, by its index.
 
     Each row of `short_episodes` has the frame count and the `short` key of a known episode.
     """
     short_keys: dict[int, set[int]] = {}
-    for frame_count, short_key in [] if short_episodes is None else short_episodes.tolist():
+    for frame_count, short_key in short_episodes.tolist():
         short_keys.setdefault(frame_count, set()).add(short_key)
 
     def compute_key(episode: IndexedEpisode, episode_id: int) -> ContentKeys | LogError:
+        compute = partial(_compute_content_key, episode, episode_id, short_keys=short_keys)
         with require_store():
-            return _compute_content_key(episode, episode_id, short_keys=short_keys)
+            if key_cache is None:
+                return compute()
+            files = episode.source.reader.describe_version(episode.location)
+            version = derive_key(key_cache.inputs_key, short_version, files, episode.frame_count, episode.source[1:])
+            key = derive_key("content keys", episode.path, episode_id)
+            return key_cache.cache.load_or_compute(key, version, compute, lambda item: isinstance(item, ContentKeys))
 
+    short_version = derive_key(short_episodes.tobytes())
     keys, problems = np.zeros(len(episodes), CONTENT_KEYS_TYPE), {}
     progress = ProgressLog("assigning episodes to training or evaluation", may_pause=False, total=len(episodes))
     with ThreadPoolExecutor(thread_count) as executor:

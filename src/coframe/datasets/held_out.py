@@ -23,6 +23,7 @@ from coframe.datasets.bag_anchors import (
 from coframe.datasets.episode_keys import (
     CONTENT_KEYS_TYPE,
     EpisodeKeys,
+    KeyCache,
     combine_keys,
     compute_content_keys,
     compute_ending_keys,
@@ -196,6 +197,7 @@ class HeldOutSplit:
         is_eligible: NDArray[np.bool_],
         reading_key: bytes = b"",
         scope: BatchScope = BatchScope.ALL,
+        key_cache: KeyCache | None = None,
     ) -> Assignment:
         """Durably assign the new episodes, of which only eligible ones can be held out.
 
@@ -228,7 +230,7 @@ class HeldOutSplit:
                 return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool), copy_keys)
             content, unread_indices = np.zeros(len(episodes), CONTENT_KEYS_TYPE), np.flatnonzero(is_unread)
             content[is_unread], failures = compute_content_keys(
-                episodes[is_unread], self._thread_count, stored.short_episodes
+                episodes[is_unread], self._thread_count, stored.short_episodes, key_cache
             )
             is_read = is_unread & ~np.isin(np.arange(len(episodes)), unread_indices[list(failures)])
             causes = ((int(unread_indices[index]), cause) for index, cause in failures.items())
