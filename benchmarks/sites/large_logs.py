@@ -104,6 +104,19 @@ def wait_for_receipt(site: Path) -> str:
         process.wait()
 
 
+def start_pool(stack: ExitStack, root: Path, public: Path, port: int, site_names: list[str]) -> None:
+    """Start one node, which `stack` stops, and write an invitation for each of `site_names`."""
+    schedule = "--interval-s", 0, "--deadline-s", 20, "--host", f"127.0.0.1:{port}"
+    run_command("pool", "init", root / "pool", "--public-logs", public, *schedule)
+    cluster = subprocess.Popen([*COFRAME, "cluster", "up", root / "pool"], stdout=subprocess.DEVNULL)
+    stack.callback(cluster.wait)
+    stack.callback(cluster.terminate)
+    for name in ("idle-1", "idle-2", *site_names):
+        run_command("pool", "enroll", name, "-c", root / "pool/admin", "--output-directory", root / "invitations")
+    for name in ("idle-1", "idle-2"):  # The quorum.
+        run_command("site", "join", *root.glob(f"invitations/{name}-*"), "-d", root / name)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("logs", type=Path, help="A LeRobot v2 data set with one camera.")
@@ -121,15 +134,7 @@ def main() -> None:
         )
         if arguments.kind == "files":
             write_files(root, public, 40)
-        schedule = "--interval-s", 0, "--deadline-s", 20, "--host", f"127.0.0.1:{arguments.port}"
-        run_command("pool", "init", root / "pool", "--public-logs", public, *schedule)
-        cluster = subprocess.Popen([*COFRAME, "cluster", "up", root / "pool"], stdout=subprocess.DEVNULL)
-        stack.callback(cluster.wait)
-        stack.callback(cluster.terminate)
-        for name in ("idle-1", "idle-2", *map(str, arguments.episodes)):
-            run_command("pool", "enroll", name, "-c", root / "pool/admin", "--output-directory", root / "invitations")
-        for name in ("idle-1", "idle-2"):  # The quorum.
-            run_command("site", "join", *root.glob(f"invitations/{name}-*"), "-d", root / name)
+        start_pool(stack, root, public, arguments.port, [*map(str, arguments.episodes)])
         for episode_count in arguments.episodes:
             write_logs(arguments.logs, root / "logs", episode_count)
             site, start = root / f"site-{episode_count}", time.monotonic()
