@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.validation import HeldOutRatios, measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
+from coframe.cli.progress import show_stages
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import Reason
@@ -190,3 +191,15 @@ def test_a_large_model_is_calibrated_one_site_at_a_time_with_progress_for_each_s
         MODEL, Recipe(5), POLICY, 1, public, lambda *call: calls.append(call), thread_count=4, require_improvement=False
     )
     assert [call[1:] for call in calls if call[0] == "Calibrating"] == [(count, 10) for count in (0, *range(11))]
+
+
+def test_a_slow_calibration_of_concurrent_sites_prints_its_steps_without_a_terminal(public, monkeypatch, capsys):
+    monkeypatch.setattr(calibration, "_CALIBRATION_BUDGET", 0)
+    monkeypatch.setattr(genesis, "_MAX_PRETRAINING_STEPS", 10)
+    monkeypatch.setattr("coframe.cli.progress.LINE_INTERVAL_S", 0)
+    with show_stages() as on_progress:
+        create_pool_definition(
+            MODEL, Recipe(5), POLICY, 1, public, on_progress, thread_count=4, require_improvement=False
+        )
+    lines = capsys.readouterr().err.splitlines()
+    assert all(f"Calibrating: {count} of 40" in lines for count in range(0, 41, 4))

@@ -13,6 +13,7 @@ import structlog
 
 from coframe.aggregation.validation import HORIZON
 from coframe.concurrency.background import BackgroundGate
+from coframe.concurrency.retries import RetryPolicy
 from coframe.datasets.batch import BatchSettings, EpisodeBatch
 from coframe.datasets.clips import ClipFeatures, ClipKey, join_windows
 from coframe.datasets.disk_cache import DiskCache
@@ -36,7 +37,7 @@ MINIMUM_TRANSITION_COUNT = 1536  # What a sample waits for, if `fill_cache` has 
 _MINIMUM_EVALUATION_WINDOW_COUNT = 1536
 _MAX_READS_PER_TRANSITION = 8  # Bounds one call's work if most transitions are equal.
 _MAX_USELESS_BATCH_COUNT = 3
-_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.5, 60.0
+_STORE_RETRY_POLICY = RetryPolicy(0.5, 60.0)
 
 _Clips = Generator[tuple[ClipKey, ClipFeatures], None, None]
 _Callback = Callable[[], None] | None
@@ -245,16 +246,16 @@ class LogSource:
 
     def _start_refill(self, load_clips: Callable[[_Callback], None]) -> None:
         def run_refill() -> None:
-            delay_s = _MIN_RETRY_DELAY_S
+            failure_count = 0
             while not self._gate.is_closed:
                 try:
                     with use_checkpoint(self._gate.wait_while_suspended):
                         return load_clips(self._gate.wait_until_released)
                 except StoreUnavailableError as error:
+                    delay_s = _STORE_RETRY_POLICY.compute_delay(failure_count := failure_count + 1)
                     self.refill_problem = f"the refill waits for the store: {error}"
                     _logger.warning("the refill waits for the store", cause=str(error), delay_s=delay_s)
                     self._stop_event.wait(delay_s)
-                    delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
                 except (CoframeError, OSError) as error:
                     if not self._gate.is_closed:
                         _logger.warning("the next sample is not prepared", cause=str(error))

@@ -164,19 +164,22 @@ def calibrate_gates(
     federation, ranges = Federation(definition, seed, concurrent_count), RangeMonitor(model, config.version)
     step_count = config.recipe.local_steps
     total_step_count = round_count * len(site_episodes) * step_count
+    is_slow = total_step_count * get_parameter_count(model) > _CALIBRATION_BUDGET
 
     def create_site(round_index: int, site_index: int) -> TrainingSite:
         is_monitored = (round_index, site_index) == (round_count - 1, 0)
+        reports_steps = concurrent_count == 1 or (is_slow and site_index % concurrent_count == 0)
 
         def observe_step(trainer: Trainer) -> None:
             if is_monitored:
                 ranges.observe_step(trainer)
-            if concurrent_count == 1:
+            if reports_steps:
                 earlier_count = (round_index * len(site_episodes) + site_index) * step_count
-                progress("Calibrating", earlier_count + trainer.step, total_step_count)
+                running_count = min(concurrent_count, len(site_episodes) - site_index)
+                progress("Calibrating", earlier_count + running_count * trainer.step, total_step_count)
 
         # An observer takes the GIL in every step, which concurrent sites would contend for.
-        observer = observe_step if is_monitored or concurrent_count == 1 else None
+        observer = observe_step if is_monitored or reports_steps else None
         source = EpisodeSource(site_episodes[site_index])
         return TrainingSite(source, thread_count=thread_count // concurrent_count, observer=observer)
 
