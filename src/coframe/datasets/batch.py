@@ -76,7 +76,7 @@ class EpisodeBatch:
         logs, episodes, reading_key = self.logs, self.logs.episodes, _describe_reading(self.logs)
         transition_counts, window_counts = (count_windows(episodes, self.step, steps) for steps in (1, HORIZON))
         is_eligible = (window_counts > 0) & (not logs.options.held_out)
-        key_cache = logs.index_cache and KeyCache(logs.index_cache, derive_key(logs.options, logs.selection))
+        key_cache = KeyCache(logs.index_cache, derive_key(logs.options, logs.selection)) if logs.index_cache else None
         self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
             episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache
         )
