@@ -31,6 +31,10 @@ My first version required the whole log to be final and answered `unavailable`, 
 The repeated request takes the logged generation. With the next free one, a later request could get a lower generation than disks from before the rollback have.
 If the old disks are in the middle of another change, no safe steps may lead to the target. The nodes then log `node_change_lost`.
 
+**Too few pieces beside current metadata.** The abort of a resumed round required that no node had a piece of an accepted payload. With real erasure coding, the current disks have theirs, so the read was `unavailable` and the round never ended.
+The simulator stores whole blobs, and could not show that. The abort now also follows when all nodes answer with too few pieces. The independent check saw such a round wait on deltas without a verdict, and I first aborted for those too.
+My test then showed that they already get `evaluation_failed` at the audits' cutoff, and that the round publishes the others, which is better than an abort.
+
 ## Inherent
 
 In each row, every participant that is online observes the same in both situations, and the ordinary one must not need the root key.

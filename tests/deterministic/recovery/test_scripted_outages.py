@@ -11,14 +11,21 @@ from msgspec.structs import replace
 from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
+from coframe.node.recovery.lost_payloads import LOST_PAYLOAD_ABORT
 from coframe.node.recovery.replies import ReplyRecorder
+from coframe.node.rounds.evaluator import Evaluator
+from coframe.node.rounds.publisher import Publisher
+from coframe.node.state.ledger import Ledger
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
+from coframe.storage.blobs.fetching import LostPiecesError
+from tests.deterministic.blobs import SimulatedBlobStore
 from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
 from tests.deterministic.loop import Process
+from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
 from tests.deterministic.recovery.schedule import RecoverySchedule
@@ -114,6 +121,36 @@ class Script(RecoverySchedule):
         client = create_client(self._pool, "site0")
         assert await self._reader.start_task(client.get_outcome(state.result.round_number, LONG_POLL_MS))
         await self._start_command(partial(self._set_last_round, last_round=None))
+        await self._run_final_round()
+
+    async def lose_payload_of_a_closed_round(self, monkeypatch, is_accepted: bool) -> None:
+        """The disks keep too few pieces of one payload."""
+
+        async def hold_call(*_) -> None:
+            is_held.set()
+            await asyncio.Future()
+
+        async def get_unless_lost(store, blob, **options):
+            if blob == slot.commitment.message.payload:
+                raise LostPiecesError("3 of 3 nodes answered, with 1 pieces")
+            return await get_blob(store, blob, **options)
+
+        await self.publish_revisions()
+        is_held, get_blob = asyncio.Event(), SimulatedBlobStore.get
+        with monkeypatch.context() as patch:
+            patch.setattr(*((Publisher, "end_round") if is_accepted else (Evaluator, "_evaluate_slot")), hold_call)
+            await self.wait_until(lambda: self._checker.round_state.phase == "closed" and is_held.is_set())
+            round_number, ledger = (
+                self._checker.round_state.round_number,
+                Ledger(SimulatedMetadataStore(self._pool.etcd, 0)),
+            )
+            slot, *_ = await self._reader.start_task(ledger.list_slots(round_number))
+            assert slot.is_answered and slot.is_accepted == is_accepted
+        monkeypatch.setattr(SimulatedBlobStore, "get", get_unless_lost)
+        self.restart_nodes()
+        await self.wait_until(lambda: self._checker.round_state.ended_round_number >= round_number)
+        assert self._checker.round_state.result.skip == (LOST_PAYLOAD_ABORT if is_accepted else None)
+        monkeypatch.setattr(SimulatedBlobStore, "get", get_blob)
         await self._run_final_round()
 
     async def _change_deadline(self, client: PoolClient) -> None:
@@ -236,6 +273,11 @@ def test_change_of_the_settings_uploads_a_configuration_again_that_a_restore_has
 @pytest.mark.parametrize("name", ["report", "roster", "config", "weights"])
 def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(name, is_round_open):
     run_script(partial(Script.lose_blob, name=name, is_round_open=is_round_open), node_count=3)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_round_ends_if_the_disks_have_too_few_pieces_of_a_payload(monkeypatch, is_accepted):
+    run_script(partial(Script.lose_payload_of_a_closed_round, monkeypatch=monkeypatch, is_accepted=is_accepted), 3)
 
 
 def test_site_gets_the_secret_of_a_skipped_round_only_once_its_end_is_final():

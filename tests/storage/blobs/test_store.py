@@ -6,6 +6,7 @@ import pytest
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import Redundancy, store_local_blob
+from coframe.storage.blobs.fetching import LostPiecesError
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.messages import Ping
 from coframe.storage.blobs.peers import FAILURE_TICK_COUNT, TICK_S
@@ -25,6 +26,21 @@ async def test_every_node_reads_what_was_written(start_cluster, node_count, size
     for store in cluster.stores.values():
         assert bytes(await store.get(put_blob)) == put_data
         assert bytes(await store.get(upload_blob)) == upload_data
+
+
+async def test_too_few_pieces_are_lost_only_if_every_node_answers(start_cluster):
+    cluster = await start_cluster(5)
+    blob, data = create_blob(LARGE_SIZE)
+    await cluster.stores[0].put(blob, data)
+    for directory in (cluster.stores[node].directory for node in (2, 3, 4)):
+        for piece in directory.list_pieces(blob.round_number):
+            directory.get_path(piece).unlink()
+    with pytest.raises(LostPiecesError, match="5 of 5 nodes answered, with 2 pieces"):
+        await cluster.stores[1].get(blob)
+    await cluster.stop_node(4)
+    with pytest.raises(UnavailableError, match="4 of 5 nodes answered") as caught:
+        await cluster.stores[1].get(blob)
+    assert not isinstance(caught.value, LostPiecesError)
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])

@@ -31,6 +31,10 @@ class MissingPiecesError(UnavailableError):
     """The nodes that answered have too few pieces."""
 
 
+class LostPiecesError(MissingPiecesError):
+    """All nodes have answered, and they have some pieces, but too few."""
+
+
 class AbsentFromMajorityError(MissingPiecesError):
     """A majority has answered, and none of it has a piece. Only a node that has not answered can have one."""
 
@@ -65,7 +69,8 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef, local_codes: Sequence[int]
     if len(replies) == len(peers.readable_nodes) and not holders:
         raise RefusalError(Reason.NOT_FOUND, f"no node has the {blob.kind} blob {blob.digest}")
     is_absent = not holders and 2 * len(replies) > len(peers.readable_nodes)
-    raise (AbsentFromMajorityError if is_absent else MissingPiecesError)(
+    is_lost = not attempts and len(replies) == len(peers.readable_nodes)
+    raise (AbsentFromMajorityError if is_absent else LostPiecesError if is_lost else MissingPiecesError)(
         f"cannot rebuild the {blob.kind} blob {blob.digest}: {len(replies)} of {peers.node_count} nodes answered, "
         f"with {sum(map(len, holders.values()))} pieces"
     )
