@@ -216,3 +216,20 @@ async def test_restore_across_an_upgrade_keeps_the_later_revision_and_settings(p
         assert (head.number, head.config, head.base_revision, head.get_age()) == (4, lost_head.config, 3, 3)
         for directory in (pool.admin_directory, pool.site_directory):
             assert len(await pool.run_replay("-c", directory, "--allow-lost-rounds")) == 5
+
+
+@pytest.mark.parametrize("pool", ["v1"], indirect=True)
+async def test_lost_upgrade_is_repeated_without_the_weights_that_it_converted(pool):
+    async with run_old_node(pool.directory, pool.release):
+        await pool.run_old_command("backup", pool.directory / "backup")  # It lacks revision 2.
+    await pool.finish_old_round()
+    await pool.upgrade_site()
+    async with pool.run_node():
+        await pool.upgrade_format()
+        await pool.publish_round(3)
+    async with pool.run_restored_node():
+        await pool.run_command("reconcile")
+        await pool.upgrade_format()
+        head = await pool.publish_round(4)
+        assert (head.number, head.base_revision) == (4, 3)
+        assert len(await pool.run_replay("-c", pool.admin_directory, "--allow-lost-rounds")) == 5

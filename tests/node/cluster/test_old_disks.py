@@ -25,6 +25,7 @@ from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_pool
 from coframe.site.evidence import load_evidence
+from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.test_recovery import A, B, C
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
 from tests.support.commands import invoke_command
@@ -277,3 +278,26 @@ async def test_disks_from_before_a_restore_adopt_its_members(pool_path, is_admin
                 assert await witness.changes.wait_until(lambda: witness.get_epoch() != epoch, TIMEOUT_S)
                 assert list_access_rights(await client.list_members()) == list_access_rights(expected)
                 assert (await client.get_round()).record.message.round_number == 1
+
+
+async def test_a_snapshot_from_before_a_growth_serves_no_old_head(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        snapshot_path = await take_snapshot(pool, cluster)
+        await ResizingPool(pool, cluster)._change_node_count(3)
+        await pool.run_round(2)
+        published = await list_headers(pool)
+
+        await roll_back_nodes(pool, cluster, snapshot_path)  # The snapshot has only node A, as a single node.
+        cluster.start_node(A)
+        await pool.wait_for_recovery("a")
+        async with PoolClient(pool.credentials, ClientOptions(retry_timeout_s=0)) as client:
+            with expect_refusal(Reason.UNAVAILABLE, "read-only"):
+                await client.get_head()
+        for node_index in (B, C):
+            cluster.start_node(node_index)
+        pool.connect_witnesses("a")
+        await pool.wait_for_recovery()
+        assert (await pool.run_round(3))[0].revision == 3
+        assert (await list_headers(pool))[:3] == published

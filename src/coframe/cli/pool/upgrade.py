@@ -19,7 +19,7 @@ from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import FORMAT_VERSION
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import RELEASE
@@ -85,6 +85,22 @@ def _describe_keys(status: KeyStatus | None, root_key_path: Path) -> list[str]:
     return lines
 
 
+async def _download_old_weights(client: PoolClient, settings: PoolSettings, version: int) -> bytearray:
+    """Return the weights of format ``version`` from which the upgrade derives the assets and the gates."""
+    # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
+    base = await fetch_revision(client, settings.revert_to)
+    # A recovery keeps the revisions of an upgrade whose assets it lost, and may lack the weights before them.
+    is_upgrade_lost = base.version > version
+    while True:
+        if base.version <= version:
+            try:
+                return await client.download_blob(base.weights)
+            except RefusalError as error:
+                if error.reason is not Reason.NOT_FOUND or not is_upgrade_lost or base.number == 0:
+                    raise
+        base = await fetch_revision(client, base.number - 1)
+
+
 def _store_upgrade(credentials: Path) -> PoolConfig:
     configs: list[PoolConfig] = []
 
@@ -93,11 +109,7 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
         if config.version == FORMAT_VERSION:
             return settings
         assets = bytes(await client.download_blob(config.assets))
-        # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
-        base = await fetch_revision(client, settings.revert_to)
-        while base.version > config.version:  # A recovery has kept the revisions of an upgrade whose assets it lost.
-            base = await fetch_revision(client, base.number - 1)
-        weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
+        weights = np.frombuffer(await _download_old_weights(client, settings, config.version), np.int32)
         site_count = sum(member.is_active_site for member in await client.list_members())
         with show_stages() as on_progress:
             definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress, site_count)
