@@ -96,9 +96,10 @@ class SiteReplay:
             self._head = None
         if self._record is not None and is_abandoned(later, 0, self._record.round_number):
             self._record = None
-        for number in [
-            number for number in self._receipts if is_abandoned(later, self._ended_rounds.get(number, 0), number)
-        ]:
+        numbers = [item for item in self._receipts if is_abandoned(later, self._ended_rounds.get(item, 0), item)]
+        if numbers:
+            self._omissions.append(f"the site's receipts of the abandoned rounds {', '.join(map(str, numbers))}")
+        for number in numbers:
             del self._receipts[number]
             self._ended_rounds.pop(number, None)
 

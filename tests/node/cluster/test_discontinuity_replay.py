@@ -56,6 +56,7 @@ async def test_replays_name_the_discontinuity(pool_path, tmp_path):
         assert (discontinuity["revision"], discontinuity["revision_hash"]) == (1, hash_message(kept))
     assert summaries[0]["cosigned_rounds"] == {"auditor": 2}
     assert f"the site's revision 3 ({hash_message(abandoned)[:16]}), which is abandoned" in summaries[1]["unchecked"]
+    assert "the site's receipts of the abandoned rounds 2, 3" in summaries[1]["unchecked"]
 
     history = Bundle(tmp_path / "bundle").history
     (signed,) = history.discontinuities
