@@ -64,3 +64,4 @@ def test_growth_from_three_to_five_nodes_shows_no_error(tmp_path: Path, browser:
     assert {error for page in pages for error in page["errors"]} == set()
     texts = {text for page in pages for text in (*page["rows"], *page["notices"])}
     assert [text for text in texts if "cannot rebuild" in text or "replace" in text] == []
+    assert any("the dashboard can be unreachable" in text for text in texts)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.timing import FAILOVER_S
 from coframe.formats.budget import compute_round_budget, describe_shortening, fit_round_policy
+from coframe.node.rounds import estimates
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state.ledger import Slot
 from coframe.node.transfers import AnswerProgress
@@ -363,3 +364,17 @@ def test_audit_timeout_gives_the_limit_in_force_and_the_received_bytes():
         "answer had arrived"
         for limit_s, size in ((40, 700_000), (20, 0))
     ]
+
+
+def test_announced_closing_bound_does_not_move_when_an_upload_extends_the_round(monkeypatch):
+    timer, clock = create_timer(create_config(POLICY)), SimpleNamespace(get_time=lambda: now)
+    state, active = (
+        SimpleNamespace(phase="open", round_number=1, record=1),
+        SimpleNamespace(record=1, timer=timer, clock=clock),
+    )
+    monkeypatch.setattr(estimates, "get_unix_time_ms", lambda: 1000 * now)
+    timer.record_slot(PINNED, now := 100)
+    before = estimates.estimate_round_times(state, active, None)
+    timer.record_transfers(0, {"slow": 20_000}, now := 155)
+    after = estimates.estimate_round_times(state, active, None)
+    assert before.closes_at_ms < 155_000 < after.closes_at_ms <= after.closes_by_ms == before.closes_by_ms
