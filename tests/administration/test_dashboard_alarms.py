@@ -128,9 +128,10 @@ def test_advice_for_a_failed_node_does_not_contradict_itself() -> None:
     assert description.endswith("stop no other until then. Restart or replace each node that is not available.")
 
 
-def test_uncertified_node_is_red_and_has_a_remedy(browser: Chrome, tmp_path: Path) -> None:
+def test_uncertified_node_is_orange_and_has_a_remedy(browser: Chrome, tmp_path: Path) -> None:
     nodes = [replace(NODE, has_certified_key=False)]
-    notices = pool_status._list_notices(SimpleNamespace(revert_to=None), 1, 1, nodes)
-    load_page(browser, tmp_path, create_pages(tmp_path).render_overview(replace(STATUS, nodes=nodes, notices=notices)))
-    assert list_texts(browser, "#nodes .bad") == ["leader, no certified key"]
-    assert "coframe pool nodes --wait" in list_texts(browser, "section.bad code")
+    notices = pool_status._list_key_notices(nodes)
+    status = replace(STATUS, nodes=nodes, notices=notices, progress_notices=notices)
+    load_page(browser, tmp_path, create_pages(tmp_path).render_overview(status))
+    assert list_texts(browser, "#nodes td.warning:nth-child(2)") == ["leader, no certified key"]
+    assert "coframe pool nodes --wait" in list_texts(browser, "section.warning code")

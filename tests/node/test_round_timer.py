@@ -378,3 +378,9 @@ def test_announced_closing_bound_does_not_move_when_an_upload_extends_the_round(
     timer.record_transfers(0, {"slow": 20_000}, now := 155)
     after = estimates.estimate_round_times(state, active, None)
     assert before.closes_at_ms < 155_000 < after.closes_at_ms <= after.closes_by_ms == before.closes_by_ms
+
+
+@pytest.mark.parametrize(("delay_s", "is_announced"), [(0.0, False), (5.0, True)])
+def test_overdue_opening_is_not_announced(delay_s, is_announced):
+    times = estimates.estimate_round_times(SimpleNamespace(phase="ended", round_number=1), None, delay_s)
+    assert (times.next_opening_at_ms is not None) == is_announced

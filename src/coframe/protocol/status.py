@@ -97,8 +97,8 @@ class NodeStatus(Struct, frozen=True):
         return self.state in ("no quorum", "unreachable")
 
     @property
-    def is_healthy(self) -> bool:
-        return self.is_available and self.has_certified_key and not (self.is_slow or self.has_wrong_result)
+    def has_fault(self) -> bool:
+        return not self.is_restarting and (self.is_down or self.is_slow or self.has_wrong_result)
 
     @property
     def description(self) -> str:

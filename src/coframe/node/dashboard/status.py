@@ -221,6 +221,7 @@ async def read_status(
         for node in nodes
         if node.is_down and node.is_restarting
     ]
+    progress_notices += _list_key_notices(nodes)
     if is_paused:
         progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
@@ -348,6 +349,16 @@ async def read_site_errors(context: ApiContext, members: Sequence[MemberStatus])
     return assess_reports(reports, head) + list_outdated_findings(reports, head)
 
 
+def _list_key_notices(nodes: Sequence[NodeStatus]) -> list[str]:
+    """This is no fault: every new or replaced node waits for its certification."""
+    if not (indices := [str(node.index) for node in nodes if node.is_available and not node.has_certified_key]):
+        return []
+    return [
+        f"A node without a certified key serves no site: {', '.join(indices)}. With the root key, run `coframe pool "
+        "nodes --wait`, or after a restore `coframe pool reconcile`."
+    ]
+
+
 def _list_skip_notices(skipped_round_count: int, summary: RoundSummary | None) -> list[str]:
     if skipped_round_count < MIN_REPORTED_SKIP_COUNT or summary is None or summary.skip_reason == Reason.ROUND_LOST:
         return []
@@ -389,11 +400,6 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
         ):
             expiry = format_time(node.health.certificate_expires_at_s)
             notices.append(f"A certificate of node {node.index} expires at {expiry}: {RENEWAL_ADVICE}.")
-    if uncertified := [str(node.index) for node in nodes if node.is_available and not node.has_certified_key]:
-        notices.append(
-            f"A node without a certified key serves no site: {', '.join(uncertified)}. With the root key, run `coframe "
-            "pool nodes --wait`, or after a restore `coframe pool reconcile`."
-        )
     if active_count < quorum:
         notices.append(
             f"{active_count} organizations are active and the quorum is {quorum}: no revision can be published."

@@ -14,6 +14,7 @@ def estimate_round_times(state: RoundState, active: ActiveRound | None, opening_
         latest_closing_s = active.timer.budget.latest_close_ms / 1000 - now
     if opening_delay_s is not None and closing_s is not None:
         opening_delay_s = max(opening_delay_s, closing_s)
+    opening_delay_s = opening_delay_s or None  # An opening that is due already may be blocked.
     return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, latest_closing_s, opening_delay_s)))
 
 

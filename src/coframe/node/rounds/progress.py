@@ -24,7 +24,7 @@ class RoundTimes(Message, frozen=True):
     round_number: Count
     closes_at_ms: Count | None  # Unless every site has a verdict sooner. None if the round is not open.
     closes_by_ms: Count | None  # The same with the largest credit for the time that the nodes cost a site.
-    next_opening_at_ms: Count | None  # None if the pool is paused, or if a round opens as soon as this one ends.
+    next_opening_at_ms: Count | None  # None if the pool is paused, or if no schedule delays the opening.
 
 
 class Routing(Message, frozen=True):
