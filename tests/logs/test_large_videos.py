@@ -92,3 +92,17 @@ def test_loss_that_the_log_times_hide_costs_its_clips_and_yields_no_corrupt_fram
     assert open_logs(tmp_path, LogOptions(assume=VISIBLE_LOSSES)).episode_count == 1  # The index does not show it.
     frame_ids = read_frame_ids(tmp_path, frames, assume=VISIBLE_LOSSES)
     assert frame_ids.isdisjoint(range(305, 320)) and frame_ids >= {*range(256), *range(385, FRAME_COUNT)}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("codec", CODECS)
+def test_only_true_frames_are_read_among_stalls_losses_and_duplicates(tmp_path, monkeypatch, codec, seed):
+    """`read_frame_ids` asserts it. A duplicate just after a loss leaves the log times unshifted."""
+    generator = np.random.default_rng(seed)
+    stalled, lost = generator.choice(FRAME_COUNT, 6), generator.choice(range(150, FRAME_COUNT - 10), 2)
+    deliveries = [(index, generator.uniform(0, 3) + 30 * (index in stalled)) for index in range(FRAME_COUNT)]
+    deliveries = [item for item in deliveries if item[0] not in lost] + [(lost[0] + generator.integers(1, 6), 35)]
+    frames = write_video_bag(tmp_path, codec, deliveries)
+    lower_limits(monkeypatch)
+    frame_ids = read_frame_ids(tmp_path, frames)
+    assert frame_ids.isdisjoint(lost) and len(frame_ids) > FRAME_COUNT / 2
