@@ -13,6 +13,7 @@ import av
 import numpy as np
 import pyarrow
 import pyarrow.parquet as parquet
+from av.video.reformatter import VideoReformatter
 
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.images import configure_decoder, decode_image
@@ -194,9 +195,9 @@ def open_video(path: Path) -> Iterator[av.container.InputContainer]:
         yield container
 
 
-def _convert_frame(frame: av.VideoFrame) -> Frame:
+def _convert_frame(frame: av.VideoFrame, reformatter: VideoReformatter) -> Frame:
     """Return the pixels as a player shows them: rotated and mirrored by the display matrix."""
-    pixels = np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
+    pixels = np.asarray(reformatter.reformat(frame, format="rgb24").to_ndarray(), np.uint8)
     if (side_data := frame.side_data.get("DISPLAYMATRIX")) is None:
         return pixels
     (x_to_x, x_to_y), (y_to_x, y_to_y) = np.frombuffer(bytes(side_data), np.int32).reshape(3, 3)[:2, :2].tolist()
@@ -209,13 +210,14 @@ def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float,
     """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
     with open_video(path) as container:
         configure_decoder(container.streams.video[0].codec_context)
+        reformatter = VideoReformatter()  # A frame's own one would initialize swscale again, under the GIL.
         for times in time_ranges:
             index = 0
             for frame in _seek_frames(container, times[0] + tolerance_s):
                 if frame.is_corrupt:  # The decoder has concealed an error, which later frames inherit without the flag.
                     raise LogError(f"{path}: the video is damaged at {frame.time:.3f} s")
                 while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
-                    on_frame(_convert_frame(frame))
+                    on_frame(_convert_frame(frame, reformatter))
                     index += 1
                 if index == len(times) or frame.time > times[index]:
                     break
