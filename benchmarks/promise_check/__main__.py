@@ -29,8 +29,8 @@ from .pieces import list_intact_pieces
 from .processes import LocalPool
 from .record import Record
 from .rosters import check_rosters
-from .scenarios import check_members
-from .simulated_sites import SimulatedSites
+from .scenarios import check_command, check_members
+from .simulated_sites import WORKLOAD_DIRECTORY, SimulatedSites
 from .site_programs import SitePrograms
 
 MAX_PRINTED_VIOLATIONS = 6  # For each check.
@@ -118,6 +118,12 @@ def check_mutations(directory: Path) -> None:
 
 def check_campaign(pool: NamespacePool, campaign: Campaign, seed: int) -> Iterator[str]:
     print(f"{campaign}, {seed=}", flush=True)
+    if campaign.workload is not None:
+        yield from check_command(
+            pool, f"simulate {WORKLOAD_DIRECTORY / campaign.workload} -o run --keep-pool --processes=1"
+        )
+        yield from check_record(load_record(pool.directory / "run", []), has_outages=False)
+        return
     runner = (SitePrograms if campaign.has_site_programs else SimulatedSites)(pool, campaign.regions, seed)
     yield from runner.run_steps(campaign.steps.split())
     yield from runner.finish_campaign()

@@ -22,6 +22,7 @@ class Campaign:
     steps: str
     regions: str = THREE_REGIONS
     has_site_programs: bool = False  # `coframe site run`, in place of simulated sites.
+    workload: str | None = None  # The name of a workload with its own nodes and faults, in place of the steps.
 
 
 def draw_episode(generator: random.Random, node_count: int, regions: str) -> str:
@@ -75,6 +76,7 @@ CAMPAIGNS = {
         "snapshot wrong-verdicts:a rotate-node-key round heal old-disk:b@after_round_sealed round heal "
         "partition:a round heal wrong-sum:a kill:b sleep heal backup rotate-data-key restore runbook round",
     ),
+    "distant-regions": Campaign(5, "", workload="distant-regions.toml"),
     "3-nodes": Campaign(
         3,
         "wrong-sends:0 round round heal wrong-receives:1 round heal lossy-link:a round heal wrong-writes:1 round heal "

@@ -85,7 +85,7 @@ class LocalPool:
         log_path = self.directory / "command.log"
         log_path.unlink(missing_ok=True)
         self.start_process("command", *arguments)
-        exit_code, output = self.processes["command"].wait(2 * TIMEOUT_S), log_path.read_text()
+        exit_code, output = self.processes["command"].wait(4 * TIMEOUT_S), log_path.read_text()
         del self.processes["command"]
         with (self.directory / "commands.log").open("a") as log:
             print("$", *arguments, f"\n{output}exit code {exit_code}", file=log)

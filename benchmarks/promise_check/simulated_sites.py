@@ -14,14 +14,14 @@ from .record import Record
 from .scenarios import check_command
 from .steps import Operation, StepRunner
 
-WORKLOAD_PATH = Path(__file__).parent / "workloads/campaign.toml"
+WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 
 
 class SimulatedSites(StepRunner):
     def __init__(self, pool: NamespacePool, regions: str, seed: int) -> None:
         super().__init__(pool, regions, seed)
         self.run_directory, self._initial_node_count = pool.directory / "run", pool.node_count
-        text = WORKLOAD_PATH.read_text()
+        text = (WORKLOAD_DIRECTORY / "campaign.toml").read_text()
         for key, value in (("seed", seed), ("node_count", pool.node_count), ("regions", [*regions[: pool.node_count]])):
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", text)
         (pool.directory / "workload.toml").write_text(text)
