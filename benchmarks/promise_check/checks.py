@@ -34,25 +34,29 @@ FIRST_SUSPENSION_ROUND_COUNT = 4
 MAX_OPENING_GAP_INTERVALS = 1.1
 
 
-def list_signing_regions(record: Record) -> Iterator[tuple[str, str, set[str]]]:
-    """Yield the type and the JSON of each message that the pool returned or exported, and the regions that signed."""
-    messages = {(name, json.dumps(signed)) for _, name, signed in record.iterate_signed_messages()}
-    messages |= {("Revision", json.dumps(signed)) for signed in record.revisions}
-    messages |= {("RoundResult", json.dumps(signed)) for signed in record.results.values()}
+def list_signing_regions(record: Record) -> Iterator[tuple[str, str, set[str], bool]]:
+    """For each message that the pool returned or exported, yield its type, its JSON, the regions that signed it, and
+    whether the pool had several regions at that time."""
+    messages = {
+        (name, json.dumps(signed), record.has_several_regions(event["started_s"], event["time_s"]))
+        for event, name, signed in record.iterate_signed_messages()
+    }
+    for name, exported in (("Revision", record.revisions), ("RoundResult", record.results.values())):
+        messages |= {(name, json.dumps(signed), len(set(record.regions)) > 1) for signed in exported}
     key_regions = list_key_regions(record.pool, record.trust_chain)
-    for name, text in sorted(messages):
-        yield name, text, {key_regions[key] for key in list_signers(name, json.loads(text)) & key_regions.keys()}
+    for name, text, has_several_regions in sorted(messages):
+        keys = list_signers(name, json.loads(text)) & key_regions.keys()
+        yield name, text, {key_regions[key] for key in keys}, has_several_regions
 
 
 def check_regions(record: Record) -> Iterator[str]:
     """The certified regions are the nodes' true ones. With several, two sign each revision, record and result."""
-    certified = [node["region"] for node in record.trust_chain["key_set"]["message"]["nodes"]][: len(record.regions)]
+    certified = [node["region"] for node in record.trust_chain["key_set"]["message"]["nodes"]]
     if certified != record.regions:
         yield f"the certified regions are {certified}, expected {record.regions}"
-    if len(set(record.regions)) > 1:
-        for name, text, regions in list_signing_regions(record):
-            if name != "Receipt" and len(regions) < 2:
-                yield f"only the regions {sorted(regions)} signed {name} {text}"
+    for name, text, regions, has_several_regions in list_signing_regions(record):
+        if has_several_regions and name != "Receipt" and len(regions) < 2:
+            yield f"only the regions {sorted(regions)} signed {name} {text}"
 
 
 def check_lost_rounds(record: Record) -> Iterator[str]:
@@ -63,7 +67,7 @@ def check_lost_rounds(record: Record) -> Iterator[str]:
 
 def check_signatures(record: Record) -> Iterator[str]:
     """Everything that the pool returned or exported carries its signature, and every commitment its site's."""
-    for name, text, regions in list_signing_regions(record):
+    for name, text, regions, _ in list_signing_regions(record):
         if not regions:
             yield f"the pool did not sign {name} {text}"
     for number, report in record.reports.items():

@@ -43,6 +43,7 @@ class NamespacePool(LocalPool):
         if (interfaces := [name for _, name in socket.if_nameindex()]) != ["lo"]:
             raise RuntimeError(f"found the interfaces {interfaces}; expected to run under {UNSHARE_COMMAND}")
         super().__init__(directory, node_count)
+        self.api_ports = [API_PORT] * MAX_NODE_COUNT
         run_tool("mount -t tmpfs tmpfs /run")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("0")
         run_tool("ip link set lo up")
@@ -65,5 +66,4 @@ class NamespacePool(LocalPool):
         return ("ip", "netns", "exec", f"node-{index}", "env", search_path, *super().get_node_program(index))
 
     def list_node_urls(self) -> list[str] | None:
-        indexes = range(self.node_count)
-        return [f"https://{get_host(index)}:{API_PORT}" for index in indexes]
+        return [f"https://{get_host(index)}:{self.api_ports[index]}" for index in range(self.node_count)]

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -108,13 +108,13 @@ class LocalPool:
     def get_node_program(self, index: int) -> Program:
         return PROGRAM
 
-    def start_nodes(self, indexes: Iterable[int], crash_point: str | None = None) -> None:
+    def start_nodes(self, indexes: Iterable[int], crash_point: str | None = None, options: Sequence[str] = ()) -> None:
         """Start those that do not run. With ``crash_point``, each stops there."""
         for index in indexes:
             if (name := f"node-{index}") not in self.processes:
                 self.arm_crash_point(index, crash_point)
                 self.start_process(
-                    name, "node", "run", self.pool_directory / name, program=self.get_node_program(index)
+                    name, "node", "run", *options, self.pool_directory / name, program=self.get_node_program(index)
                 )
 
     def arm_crash_point(self, index: int, crash_point: str | None) -> None:

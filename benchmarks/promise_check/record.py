@@ -32,7 +32,8 @@ class Record:
     piece_inventories: list[set[str]] = field(default_factory=list)  # The intact pieces of each node.
     replaced_blobs: dict[str, bytes] = field(default_factory=dict)  # By digest; only mutations set it.
     trust_chain: Json = field(default_factory=dict)
-    regions: list[str] = field(default_factory=list)  # Of the nodes that the pool had throughout, by index.
+    regions: list[str] = field(default_factory=list)  # Of the final nodes, by index.
+    region_counts: list[tuple[float, int]] = field(default_factory=list)  # From each time on.
     rolled_back_rounds: set[int] = field(default_factory=set)  # A majority's disks lost what these rounds wrote.
     lost_rounds: set[int] = field(default_factory=set)  # They read ``round_lost``, and are not in ``reports``.
 
@@ -58,6 +59,8 @@ class Record:
         settings = start["workload"]["pool"]
         default_regions = [f"node-{index}" for index in range(settings["node_count"])]
         record.regions = list(campaign.get("regions") or settings.get("regions") or default_regions)
+        region_counts = campaign.get("region_counts", [(0, len(set(record.regions)))])
+        record.region_counts = [(time_s - start["unix_time_s"], count) for time_s, count in region_counts]
         record.rolled_back_rounds = set(campaign.get("rolled_back_rounds", []))
         record.piece_inventories = list(map(set, campaign.get("pieces", [])))
         return record
@@ -72,6 +75,13 @@ class Record:
     def read_json(self, blob: Json) -> Json:
         message: Json = json.loads(self.read_blob(blob))
         return message
+
+    def has_several_regions(self, started_s: float, ended_s: float) -> bool:
+        """Return whether the pool had them for the whole period."""
+        initial_count = [count for time_s, count in self.region_counts if time_s <= started_s][-1]
+        return (
+            min([initial_count, *(count for time_s, count in self.region_counts if started_s < time_s <= ended_s)]) > 1
+        )
 
     def list_events(self, kind: str) -> list[Json]:
         return [event for event in self.events if event["event"] == kind]

@@ -20,7 +20,7 @@ WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 class SimulatedSites(StepRunner):
     def __init__(self, pool: NamespacePool, regions: str, seed: int) -> None:
         super().__init__(pool, regions, seed)
-        self.run_directory, self._initial_node_count = pool.directory / "run", pool.node_count
+        self.run_directory = pool.directory / "run"
         text = (WORKLOAD_DIRECTORY / "campaign.toml").read_text()
         for key, value in (("seed", seed), ("node_count", pool.node_count), ("regions", [*regions[: pool.node_count]])):
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", text)
@@ -67,7 +67,8 @@ class SimulatedSites(StepRunner):
             "trust": administrator.get_json("/v1/trust"),
         }
         campaign = {
-            "regions": self.regions[: min(self._initial_node_count, self.pool.node_count)],
+            "regions": self.regions[: self.pool.node_count],
+            "region_counts": self.region_counts,
             "rolled_back_rounds": sorted(self.rolled_back_rounds),
             "wrong_reply_periods": self.wrong_reply_periods,
             "pieces": [

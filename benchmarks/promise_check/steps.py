@@ -57,6 +57,7 @@ class StepRunner(ABC):
         self.pool, self.regions, self.generator = pool, regions, random.Random(seed)
         self.rolled_back_rounds: set[int] = set()
         self.wrong_reply_periods: list[tuple[int, float, float]] = []  # The node's index, and two Unix times.
+        self.region_counts = [(0.0, len(set(regions[: pool.node_count])))]  # From each Unix time on.
         self._wrong_nodes: set[int] = set()
         self._faults = ExitStack()
         self._snapshot_node_count = self._snapshot_round = self._backup_round = 0
@@ -101,7 +102,12 @@ class StepRunner(ABC):
             "shrink": partial(self.resize_pool, -2),
             "interrupt-grow": partial(self.resize_pool, 2, loses_disks=True),
             "interrupt-shrink": partial(self.resize_pool, -2, loses_disks=True),
+            "grow-4": partial(self.resize_pool, 4),
+            "shrink-4": partial(self.resize_pool, -4),
             "replace-node": self.replace_node,
+            "move-node": partial(self.replace_node, is_moved=True),
+            "trust-disk": self.restart_majority,
+            "rolling-restart": self.restart_one_by_one,
         }
 
     def run_command(self, command: str) -> str:
@@ -175,6 +181,9 @@ class StepRunner(ABC):
             elif name == "corrupt-blobs":
                 self.corrupt_files(sorted(node_directory.glob("data/blobs/*-v1/**/*")))
                 self._wrong_nodes.add(index)
+            elif name == "revoke-key":
+                self.run_command(f"pool revoke-node-key --node {index}")
+                self._faults.callback(self.run_command, f"pool rotate-node-key --node {index}")
             elif name == "corrupt-metadata":
                 self.corrupt_hashes(node_directory / "data/etcd/state/member/snap/db")
             elif name != "kill":
@@ -243,6 +252,22 @@ class StepRunner(ABC):
         print_step(f"resumed after {(resume_time_s := time.monotonic() - started_s):.1f} s")
         if resume_time_s > MAX_RESUME_TIME_S:
             yield f"the pool resumed after {resume_time_s:.0f} s, expected at most {MAX_RESUME_TIME_S}"
+
+    def restart_majority(self) -> None:
+        """Kill all nodes, and start a majority with ``--trust-disk``. The others stay down until ``heal``."""
+        self.stop_for_rollback(self.count_finished_rounds())
+        absent_nodes = self.select_nodes("region", None)
+        for index in set(self.list_nodes()) - set(absent_nodes):
+            self.pool.start_nodes([index], options=["--trust-disk"])
+        self.wait_for_round()
+        self._faults.callback(self.restart_one_by_one)
+        self._faults.callback(self.pool.start_nodes, absent_nodes)
+
+    def restart_one_by_one(self) -> None:
+        for index in self.list_nodes():
+            self.pool.wait_until_ready(self.list_nodes())
+            self.pool.kill_nodes([index])
+            self.pool.start_nodes([index])
 
     def lose_disks_in_restart(self, crash_points: tuple[str, ...]) -> None:
         """At a crash point of a restart, the largest minority loses its disks. Half of the time, all nodes die too."""
@@ -324,26 +349,35 @@ class StepRunner(ABC):
     def resize_pool(self, difference: int, loses_disks: bool = False) -> None:
         """With ``loses_disks``, a minority of the smaller size loses its disks at a crash point of the change."""
         smaller_count, larger_count = sorted((self.pool.node_count, self.pool.node_count + difference))
+        self.region_counts.append((time.time(), len(set(self.regions[:smaller_count]))))
         crash_point = self.generator.choice(RESIZING_POINTS) if loses_disks else None
         for index in self.list_nodes() if crash_point else []:
             self.pool.arm_crash_point(index, crash_point)
         if difference > 0:
             indexes = range(smaller_count, larger_count)
-            self.run_command(f"pool add-node {self.pool.pool_directory} {self.format_node_options(indexes)}")
+            self.pool.api_ports[smaller_count:] = [API_PORT] * (MAX_NODE_COUNT - smaller_count)
+            options = f"--nodes {larger_count} {self.format_node_options(indexes)}"
+            self.run_command(f"pool add-node {self.pool.pool_directory} {options}")
             self.pool.start_nodes(indexes, crash_point)
         else:
-            self.run_command(f"pool remove-node {self.pool.pool_directory}")
+            self.run_command(f"pool remove-node {self.pool.pool_directory} --nodes {smaller_count}")
         if crash_point:
             lost = self.generator.sample(range(smaller_count), smaller_count // 2)
             self.lose_disks_at_crash_point(crash_point, lost, list(range(larger_count)))
         self.run_command("pool nodes --wait")
         self.pool.node_count += difference
+        self.region_counts.append((time.time(), len(set(self.regions[: self.pool.node_count]))))
         self.pool.lose_disks(list(range(self.pool.node_count, larger_count)))
 
-    def replace_node(self) -> None:
+    def replace_node(self, is_moved: bool = False) -> None:
+        """With ``is_moved``, the new node has other ports."""
         index, replacement = self.generator.choice(self.list_nodes()), self.pool.directory / "replacement"
         self.pool.lose_disks([index])
-        self.run_command(f"pool replace-node {self.pool.pool_directory} {index} --output-directory {replacement}")
+        self.pool.api_ports[index] += 10 * is_moved
+        options = (
+            f"--output-directory {replacement}" + f" --host {get_host(index)}:{self.pool.api_ports[index]}" * is_moved
+        )
+        self.run_command(f"pool replace-node {self.pool.pool_directory} {index} {options}")
         shutil.rmtree(directory := self.pool.pool_directory / f"node-{index}")
         replacement.rename(directory)
         self.pool.start_nodes([index])
