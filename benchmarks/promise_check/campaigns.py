@@ -13,6 +13,8 @@ ROUND_POINTS = (
     *("after_round_closed", "after_round_sealed", "after_stripe_combined", "after_revision_stored"),
     *("after_report_stored", "after_round_ended"),
 )
+# The simulator's administrator exits at a wrong signature, so only site programs meet `wrong-messages`.
+NODE_FAULTS = (*(name for name in BYTE_FAULTS if name != "wrong-messages"), "corrupt-blobs", "corrupt-metadata")
 ROTATIONS = ("rotate-node-key", "rotate-root-key", "rotate-data-key")
 
 
@@ -42,7 +44,7 @@ def draw_episode(generator: random.Random, node_count: int, regions: str) -> str
         return choice([*episodes, f"{choice(['kill', 'pause', 'write-errors'])}:all{point} sleep heal"])
     episodes += 3 * [
         f"{fault}:{choice(['region', 'region', 'minority', 'leader'])}{point} round {choice(['', 'round '])}heal",
-        f"{choice([*BYTE_FAULTS, 'corrupt-blobs'])}:node round round heal",
+        f"{choice(NODE_FAULTS)}:node round round heal",
     ]
     episodes += [
         f"snapshot{point} {rotation} round old-disk:region round heal",

@@ -84,7 +84,7 @@ def check_receipts(record: Record) -> Iterator[str]:
     sent_hashes = {
         (event["client"], hash_message("Commitment", event["request"]["message"]))
         for event in record.list_events("request")
-        if event["target"].endswith("/commitment")
+        if event["target"].partition("?")[0].endswith("/commitment")
     }
     received_at: dict[tuple[int, str], float] = {}
     for event, number, status in record.iterate_statuses():

@@ -24,6 +24,7 @@ class MemberClient:
         credentials = json.loads((directory / "credentials.json").read_bytes())
         self.pool: str = credentials["identity"]["public_key"]
         self.node_urls: list[str] = node_urls or credentials["identity"]["node_urls"]
+        self._node_index = 0  # Of the last successful reply.
         self._tls = ssl.create_default_context(cadata=credentials["identity"]["ca_certificate"])
         if authority_path is not None:
             self.trust_authority(authority_path)
@@ -63,9 +64,10 @@ class MemberClient:
 
     def get_json(self, target: str) -> Any:
         """Return the first successful reply of any node."""
-        for node_index in list(range(len(self.node_urls))) * ATTEMPTS_PER_NODE:
-            status, body = self.send_request(target, node_index)
+        for _ in range(len(self.node_urls) * ATTEMPTS_PER_NODE):
+            status, body = self.send_request(target, self._node_index)
             if status == 200:
                 return json.loads(body)
+            self._node_index = (self._node_index + 1) % len(self.node_urls)
             time.sleep(0.2)
         raise ConnectionError(f"GET {target} returned {status} {body!r}, expected 200")

@@ -142,11 +142,14 @@ class LocalPool:
             lambda: all(client.send_request("/ready", index)[0] == 200 for index in expected), f"nodes {expected}"
         )
 
-    def wait_until_repaired(self, node_count: int) -> None:
+    def wait_until_repaired(self, node_count: int, allows_lost_blobs: bool = False) -> None:
         started_ms = time.time() * 1000
 
         def is_repaired(index: int) -> bool:
             status = json.loads((self.pool_directory / f"node-{index}/data/blobs/status.json").read_bytes())
-            return bool(status["is_repair_complete"] and status["checked_at_ms"] > started_ms)
+            lacks_only_lost_blobs = allows_lost_blobs and status["lost_count"] and not status["missing_blob_count"]
+            return bool(
+                (status["is_repair_complete"] or lacks_only_lost_blobs) and status["checked_at_ms"] > started_ms
+            )
 
         wait_until(lambda: all(map(is_repaired, range(node_count))), "the repair of all blobs")

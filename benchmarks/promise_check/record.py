@@ -35,6 +35,7 @@ class Record:
     regions: list[str] = field(default_factory=list)  # Of the final nodes, by index.
     region_counts: list[tuple[float, int]] = field(default_factory=list)  # From each time on.
     rolled_back_rounds: set[int] = field(default_factory=set)  # A majority's disks lost what these rounds wrote.
+    damaged_rounds: set[int] = field(default_factory=set)  # Those of them of which a minority kept the report.
     lost_rounds: set[int] = field(default_factory=set)  # They read ``round_lost``, and are not in ``reports``.
 
     @classmethod
@@ -62,6 +63,7 @@ class Record:
         region_counts = campaign.get("region_counts", [(0, len(set(record.regions)))])
         record.region_counts = [(time_s - start["unix_time_s"], count) for time_s, count in region_counts]
         record.rolled_back_rounds = set(campaign.get("rolled_back_rounds", []))
+        record.damaged_rounds = set(campaign.get("damaged_rounds", []))
         record.piece_inventories = list(map(set, campaign.get("pieces", [])))
         return record
 
@@ -121,7 +123,8 @@ class Record:
             self.results[number]["message"]["report"],
             *find_objects([report["record"], report["revision"]], "digest"),
         ]
-        return blobs + [blob for submission in report["submissions"] for blob in list_submission_blobs(submission)]
+        submissions = [] if number in self.damaged_rounds else report["submissions"]
+        return blobs + [blob for submission in submissions for blob in list_submission_blobs(submission)]
 
     def index_submissions(self) -> dict[tuple[int, str], Json]:
         return {

@@ -53,9 +53,10 @@ class SimulatedSites(StepRunner):
         yield from self.heal_faults()
         self.wait_for_round()
         self.pool.kill_processes("simulate")
-        self.pool.wait_until_repaired(self.pool.node_count)
+        self.wait_for_recovery()
         self.download_history()
-        yield from check_command(self.pool, "replay" + " --allow-lost-rounds" * bool(self.rolled_back_rounds))
+        command = f"replay --first-round {max(self.damaged_rounds, default=0) + 1}"
+        yield from check_command(self.pool, command + " --allow-lost-rounds" * bool(self.rolled_back_rounds))
 
     def download_history(self) -> None:
         administrator, round_count = self.pool.create_administrator(), self.count_finished_rounds()
@@ -70,6 +71,7 @@ class SimulatedSites(StepRunner):
             "regions": self.regions[: self.pool.node_count],
             "region_counts": self.region_counts,
             "rolled_back_rounds": sorted(self.rolled_back_rounds),
+            "damaged_rounds": sorted(self.damaged_rounds),
             "wrong_reply_periods": self.wrong_reply_periods,
             "pieces": [
                 list_intact_pieces(self.pool.pool_directory / f"node-{index}", index) for index in self.list_nodes()

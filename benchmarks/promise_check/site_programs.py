@@ -34,6 +34,7 @@ class SitePrograms(StepRunner):
         self.receipts: set[tuple[str, int, str]] = set()  # The site, the round and the commitment hash.
         self.refused_clients: list[MemberClient] = []
         self._finished_round_count = 0
+        self._recording_lock = threading.Lock()
         (pool.directory / "pool.toml").write_text(POOL_FILE)
         self.run_command(f"pool init pool {POOL_OPTIONS} {self.format_node_options(range(pool.node_count))}")
         pool.start_nodes(self.list_nodes())
@@ -65,6 +66,10 @@ class SitePrograms(StepRunner):
             "abandon-sites": self.abandon_sites,
         }
 
+    def start_wrong_results(self, name: str, index: int) -> None:
+        with self._recording_lock:  # The record must not get one of the wrong replies.
+            super().start_wrong_results(name, index)
+
     def start_sites(self) -> None:
         for name in set(SITE_NAMES) - self.pool.processes.keys():
             self.pool.start_process(name, "site", "run", "-d", name)
@@ -73,11 +78,13 @@ class SitePrograms(StepRunner):
         while True:
             for offset, name in enumerate(SITE_NAMES):
                 time.sleep(0.3)
-                with suppress(OSError):  # A step is replacing the site's directory.
+                with self._recording_lock, suppress(OSError):  # A step may be replacing the site's directory.
                     client = self.pool.create_client(Path(name))
                     self.record_node(client, (offset + int(time.monotonic())) % len(client.node_urls))
 
     def record_node(self, client: MemberClient, node_index: int) -> None:
+        if (self.pool.get_fault_directory(node_index) / "wrong-messages").exists():
+            return
         status, body = client.send_request("/v1/head", node_index)
         if status != 200:
             return

@@ -24,9 +24,11 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
+from .access import list_reports
 from .network import API_PORT, NamespacePool, get_host, list_link_commands, run_tool
-from .pieces import verify_pieces
+from .pieces import is_recoverable_after_minority_loss, list_intact_pieces, verify_pieces
 from .processes import MAX_NODE_COUNT, print_step, wait_until
+from .record import list_submission_blobs
 
 MAX_FAULT_DELAY_S = 4
 MAX_RESUME_TIME_S = 60
@@ -56,6 +58,7 @@ class StepRunner(ABC):
     def __init__(self, pool: NamespacePool, regions: str, seed: int) -> None:
         self.pool, self.regions, self.generator = pool, regions, random.Random(seed)
         self.rolled_back_rounds: set[int] = set()
+        self.damaged_rounds: set[int] = set()  # A minority has kept their reports, but too few pieces of their deltas.
         self.wrong_reply_periods: list[tuple[int, float, float]] = []  # The node's index, and two Unix times.
         self.region_counts = [(0.0, len(set(regions[: pool.node_count])))]  # From each Unix time on.
         self._wrong_nodes: set[int] = set()
@@ -89,6 +92,8 @@ class StepRunner(ABC):
             "round": self.wait_for_round,
             "sleep": partial(time.sleep, SLEEP_S),
             "heal": self.heal_faults,
+            "end-faults": self.end_faults,
+            "pieces": self.check_newest_pieces,
             "restart": self.restart_nodes,
             "interrupt-rejoin": partial(self.lose_disks_in_restart, REJOIN_POINTS),
             "interrupt-founding": partial(self.lose_disks_in_restart, FOUNDING_POINTS),
@@ -231,6 +236,22 @@ class StepRunner(ABC):
             if result["node_index"] not in self._wrong_nodes:
                 yield f"the pool names a node that never computed wrongly: {result}"
 
+    def end_faults(self) -> None:
+        """Unlike ``heal``, this leaves no time to recode what was written during the faults."""
+        self._faults.close()
+        self.pool.wait_until_ready(self.list_nodes())
+
+    def check_newest_pieces(self) -> Iterator[str]:
+        """While nodes are still down or slow, the newest round's deltas must survive the loss of any minority."""
+        (report, *_), nodes = (
+            list_reports(self.pool.create_administrator(), self.count_finished_rounds()),
+            self.list_nodes(),
+        )
+        inventories = [set(list_intact_pieces(self.pool.pool_directory / f"node-{index}", index)) for index in nodes]
+        for blob in itertools.chain.from_iterable(map(list_submission_blobs, report["submissions"])):
+            if not is_recoverable_after_minority_loss(blob, inventories):
+                yield f"during the fault, the loss of some minority would lose {blob}"
+
     def are_pieces_intact(self) -> bool:
         """A node reports a complete repair also while it has corrupt pieces that nothing has read."""
         indexes = self._wrong_nodes & set(self.list_nodes())
@@ -239,7 +260,7 @@ class StepRunner(ABC):
 
     def wait_for_recovery(self) -> None:
         self.pool.wait_until_ready(self.list_nodes())
-        self.pool.wait_until_repaired(self.pool.node_count)
+        self.pool.wait_until_repaired(self.pool.node_count, allows_lost_blobs=bool(self.damaged_rounds))
 
     # Restarts, rollbacks and restores
 
@@ -320,6 +341,8 @@ class StepRunner(ABC):
 
     def install_snapshots(self, count: int | None = None) -> None:
         self.stop_for_rollback(self._snapshot_round)
+        if count is not None:
+            self.damaged_rounds |= {number for number in self.rolled_back_rounds if number > self._snapshot_round}
         self.pool.node_count = max(self.pool.node_count, self._snapshot_node_count)
         for index in range(count or self._snapshot_node_count):
             self.install_snapshot(index)
