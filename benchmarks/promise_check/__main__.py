@@ -24,7 +24,7 @@ from .checks import CHECKS, check_schedule
 from .mistakes import check_mistakes
 from .momentum import check_momentum
 from .mutations import MUTATIONS
-from .network import UNSHARE_COMMAND, NamespacePool
+from .network import NamespacePool, enter_namespaces
 from .pieces import list_intact_pieces
 from .processes import LocalPool
 from .record import Record
@@ -34,7 +34,7 @@ from .simulated_sites import WORKLOAD_DIRECTORY, SimulatedSites
 from .site_programs import SitePrograms
 
 MAX_PRINTED_VIOLATIONS = 6  # For each check.
-CORES_PER_CAMPAIGN = 2.5
+CORES_PER_CAMPAIGN = 1.6
 CAMPAIGN_TIMEOUT_S = 690
 SCENARIOS: dict[str, Callable[[LocalPool], Iterator[str]]] = {
     "members": check_members,
@@ -144,8 +144,7 @@ def run_campaign(
     seed: int = 1,
 ) -> None:
     """Inject faults under load, and check the record. It needs `unshare`, `ip` and `tc`."""
-    if os.getpid() != 1:
-        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, "-m", str(__package__), *sys.argv[1:]])
+    enter_namespaces()
     if name is not None:
         campaign = CAMPAIGNS[name]
     elif steps is not None:
@@ -184,6 +183,7 @@ def run_suite(directory: Path, seed: int = 1) -> None:
 @app.command("scenario")
 def run_scenario(name: Annotated[str, typer.Argument(help=", ".join(SCENARIOS))], directory: Path) -> None:
     """Follow procedures of the manual on three nodes, one round at a time."""
+    enter_namespaces()
     with LocalPool(directory) as pool:
         report_violations(SCENARIOS[name](pool))
 

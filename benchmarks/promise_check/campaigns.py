@@ -1,4 +1,4 @@
-"""The campaigns: a pool, its sites and a list of [steps](steps.py)."""
+"""The campaigns: a pool, its sites and a list of the steps of ``steps.py``."""
 
 import random
 from dataclasses import dataclass
@@ -68,22 +68,23 @@ def draw_campaign(node_count: int, regions: str, seed: int, episode_count: int) 
 
 
 CAMPAIGNS = {
+    "distant-regions": Campaign(5, "", workload="distant-regions.toml"),
+    "5-nodes": Campaign(
+        5,
+        "snapshot wrong-verdicts:a rotate-node-key round heal old-disk:b@after_round_sealed round heal "
+        "partition:a round pieces heal backup rotate-data-key restore runbook round",
+    ),
     "7-nodes": Campaign(
         7,
         "empty-disk:a@after_slot_saved round heal wrong-sum:b partition:2 round heal "
         "slow-link:a round heal restart@after_report_stored round",
     ),
-    "5-nodes": Campaign(
-        5,
-        "snapshot wrong-verdicts:a rotate-node-key round heal old-disk:b@after_round_sealed round heal "
-        "partition:a round heal wrong-sum:a kill:b sleep heal backup rotate-data-key restore runbook round",
-    ),
-    "distant-regions": Campaign(5, "", workload="distant-regions.toml"),
     "3-nodes": Campaign(
         3,
-        "wrong-sends:0 round round heal wrong-receives:1 round heal lossy-link:a round heal wrong-writes:1 round heal "
-        "corrupt-blobs:0 round heal read-errors:0 write-errors:0 round heal "
-        "snapshot rotate-root-key rollback runbook round readers",
+        "wrong-sends:0 wrong-receives:0 round heal lossy-link:b round heal "
+        "corrupt-blobs:0 corrupt-metadata:0 round heal read-errors:1 write-errors:1 round heal "
+        "wrong-sum:a kill:b sleep heal kill:a round round pieces end-faults "
+        "empty-disk:b round heal snapshot rotate-root-key rollback runbook round readers",
     ),
     "1-node": Campaign(
         1,
@@ -91,13 +92,14 @@ CAMPAIGNS = {
         "snapshot rotate-node-key rollback runbook round backup restore runbook round "
         "interrupt-grow round interrupt-founding round shrink round",
     ),
+    "site-programs": Campaign(
+        3,
+        "stolen-region wrong-messages:0 sleep sleep heal "
+        "snapshot rotate-site-key rotate-administrator-key rotate-node-key rollback runbook",
+        has_site_programs=True,
+    ),
     "one-region": Campaign(
         3, "pause:leader round heal wrong-sends:0 round heal replace-node interrupt-grow round shrink", ONE_REGION
-    ),
-    "site-programs": Campaign(
-        5,
-        "stolen-region snapshot rotate-site-key rotate-administrator-key rotate-node-key rollback runbook",
-        has_site_programs=True,
     ),
 }
 """What ``suite`` runs, the longest first."""

@@ -9,7 +9,6 @@ from pathlib import Path
 from .processes import MAX_NODE_COUNT, LocalPool, Program
 
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
-"""A campaign runs under this command. It then uses no port of the machine, and leaves no process."""
 CLIENT_HOST = "192.0.2.254"  # Reserved for documentation; the namespaces have no route out.
 API_PORT = 7400
 SLOW_QUEUE = "root tbf rate 800kbit burst 16k latency 400ms"
@@ -19,6 +18,15 @@ LOSS_FILTER = "protocol ip prio 1 u32 match u16 0 0x1f at 10 action mirred egres
 
 def run_tool(command: str) -> None:
     subprocess.run(command.split(), check=True)
+
+
+def enter_namespaces() -> None:
+    """Execute this command again under ``unshare``. It then uses no port of the machine, and leaves no process."""
+    if os.getpid() != 1:
+        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, *sys.orig_argv[1:]])
+    if (interfaces := [name for _, name in socket.if_nameindex()]) != ["lo"]:
+        raise RuntimeError(f"found the interfaces {interfaces}, expected only lo in a new network namespace")
+    run_tool("ip link set lo up")
 
 
 def get_host(index: int) -> str:
@@ -39,14 +47,13 @@ def list_link_commands(fault: str, index: int, targets: list[int]) -> list[str]:
 
 
 class NamespacePool(LocalPool):
+    """Requires ``enter_namespaces``."""
+
     def __init__(self, directory: Path, node_count: int) -> None:
-        if (interfaces := [name for _, name in socket.if_nameindex()]) != ["lo"]:
-            raise RuntimeError(f"found the interfaces {interfaces}; expected to run under {UNSHARE_COMMAND}")
         super().__init__(directory, node_count)
         self.api_ports = [API_PORT] * MAX_NODE_COUNT
         run_tool("mount -t tmpfs tmpfs /run")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("0")
-        run_tool("ip link set lo up")
         run_tool("ip link add name br0 up type bridge")
         run_tool("ip link add name sink type bridge")
         run_tool(f"ip address add {CLIENT_HOST}/24 dev br0")
