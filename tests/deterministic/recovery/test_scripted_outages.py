@@ -30,7 +30,7 @@ from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_n
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
 from tests.deterministic.recovery.schedule import RecoverySchedule
 from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior
-from tests.deterministic.schedule import run_scenario
+from tests.deterministic.schedule import run_scenario, run_schedule
 from tests.deterministic.sites import LONG_POLL_MS, create_client
 from tests.deterministic.world import SITE_HOST, World
 from tests.support.submissions import expect_refusal
@@ -301,3 +301,9 @@ def test_disks_from_before_a_discontinuity_start_no_second_chain():
 @pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="inherent: a lost slot looks like an unused one")
 def test_rollback_gives_a_forger_no_second_challenge():
     run_script(Script.commit_twice_across_a_rollback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weights that return make their loss look forged")
+def test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them():
+    """The first restore lacks the best revision's weights and chooses an earlier one. The second has them again."""
+    assert run_schedule(500107777).violation is None
