@@ -116,6 +116,18 @@ async def test_body_must_match_its_signed_hash(tmp_path):
             assert await send_once(session, site, "POST", target, body) == (200, None)
 
 
+async def test_answer_target_that_the_regions_would_not_verify_is_refused(tmp_path):
+    """With several regions, a recorded answer with such a target would excuse a forger."""
+    async with start_api_pool(tmp_path) as pool:
+        (site,) = await pool.enroll_members("site")
+        await site.submit_payload(build_commitment(site, await pool.open_round(), PAYLOAD), PAYLOAD)
+        async with create_session(site.credentials.identity, None) as session:
+            target = "/v1/rounds/1/answers/0"
+            for variant in ("/v1/rounds/01/answers/0", "/v1/rounds/1/%61nswers/0", f"{target}?padding={100 * '0'}"):
+                assert await send_once(session, site, "PUT", variant, b"answer") == (400, Reason.MALFORMED_REQUEST)
+            assert await send_once(session, site, "PUT", target, b"answer") == (200, None)
+
+
 async def test_fuzzed_parameters_and_bodies_always_get_a_reason_code(tmp_path):
     generator = random.Random(1)
     values = ["0", "1", "2", "-1", "1e3", "9" * 15, "9" * 400, "%00", "%ff", "%D9%A3", "record", "submission", "a" * 64]
