@@ -1,78 +1,129 @@
 # The independent check of the promises
 
 The simulator's checker shares its encoding, hashes and assumptions with the nodes. `benchmarks/promise_check` is written
-separately, from `docs/formats`. From the product it imports only the workload, to learn which site has which behavior, and the generator of
-synthetic logs. `tests/system/test_promise_check.py` runs `workloads/short.toml`, the check and the mutations.
+separately, from `docs/formats`. From the product it imports the workload, to learn which site has which behavior, the generator of
+synthetic logs, the VRF, and the TLS transport into which it injects wrong bytes. `tests/system/test_promise_check.py` runs `workloads/short.toml`, the check and the mutations.
 
 ```sh
+python -m benchmarks.promise_check suite run                       # Seven campaigns on 1, 3, 5 and 7 nodes
+python -m benchmarks.promise_check campaign run --node-count 5 --seed 11           # Random episodes
+python -m benchmarks.promise_check campaign run --steps "kill:a round pieces heal" # steps.py has the syntax
+python -m benchmarks.promise_check scenario members run            # Or momentum, rosters, mistakes
+
 coframe simulate benchmarks/promise_check/workloads/local-faults.toml -o run --keep-pool
-python -m benchmarks.promise_check check run     # One line for each check
-python -m benchmarks.promise_check mutate run    # 27 changes to the record, each of which must be reported
-python -m benchmarks.promise_check campaign restarts run --node-count 5   # Or resizing, margins, links, pairs, upgrade
-python -m benchmarks.promise_check momentum run                           # Archive, retention, skips, reverts, restores
-python -m benchmarks.promise_check rosters run                            # Quorum, checkpoints, suspensions in a restore
-python -m benchmarks.promise_check mistakes run                           # One wrong value in each command
-python -m benchmarks.promise_check members run LOGS                       # Access, keys, restore and aborts
-python -m benchmarks.promise_check rollbacks run LOGS snapshot rotate-node-key round rollback runbook check replay
-python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
+python -m benchmarks.promise_check check run
+python -m benchmarks.promise_check mutate run    # 32 changes to the record, at least one for each check
 ```
 
 On separate machines, run `inventory` on each node and pass the files to `check --inventory`. If a majority was down, add `--outages`.
-`links` and `pairs` run as root under `unshare --net --mount`, with `--workload benchmarks/promise_check/workloads/external-schedule.toml`
-and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`. It ran for 13 rounds, and `margins` for 16.
+
+A campaign gives each node a network namespace, and runs its steps while eight simulated sites submit without pauses; two of them forge. It then downloads
+the history and every blob with its own client, reads the pieces on the disks, and runs every `check_` function and `coframe replay`. A step that waits 180 s for a round or a repair fails the campaign.
+With `--site-programs`, three `coframe site run` take the simulated sites' role, and a thread records heads and receipts.
+
+The sections on earlier releases name commands that are gone. `restarts`, `resizing`, `links`, `pairs` and `rollbacks` are steps now. `upgrade` mixed two releases
+in one pool, which 0.5.0 refuses; `tests/release/` covers the upgrade. `margins` has no successor.
 
 ## What is promised, and what checks it
+
+The sources are the brief, the design's invariants and the manual of 0.5.0. Names with `check_` run on the record of each campaign with simulated sites; the others are steps or scenarios.
 
 | Promise | Source | Check |
 |---|---|---|
 | A receipt's delta gets a verdict in its round's report, and the same receipt is returned for ever | Guarantee 1, api.md | `check_receipts` |
-| Its bytes and its answers are still there after the faults | Guarantee 1 | `check_saved_bytes`: BLAKE3 of every exported blob |
-| They survive any minority, also after a repair | Guarantee 1, storage.md | `check_redundancy`: verifies each piece on each disk, and tries every majority |
+| Its bytes and its answers are still there after the faults | Guarantee 1 | `check_saved_bytes`: BLAKE3 of every blob, from a random node |
+| They survive any minority, also after a repair or a change of the nodes | Guarantee 1, storage.md | `check_redundancy`: verifies each piece on each disk, and tries every majority |
+| So do writes that were made while nodes were down or slow | storage.md | `pieces`; `end-faults empty-disk:...` |
+| A restarting node is not a lost disk, and the pool recovers unaided | Guarantee 1, operations.md | `interrupt-rejoin`, `interrupt-founding`, `rolling-restart` |
+| A node with an old or empty disk catches up before it answers | Design | `old-disk`, `empty-disk`, with `check_order` and `check_receipts` |
+| A restart of all nodes resumes without a command, and keeps every receipt | recovery.md | `restart`, also at each crash point of a round |
 | One chain; nobody ever sees another revision, round record or result | Guarantee 2 | `check_chain` |
-| No client moves backward, and a node that is behind does not answer | Guarantee 2, operations.md | `check_order`: also compares each head with all replies that preceded its request |
-| A revision is a function of its accepted commitments; each site counts once; nothing stale counts | Guarantee 3 | `check_revisions` for the list and the outer step, and `coframe replay` for the sum |
-| Forgeries and excessive residuals are refused with a reason, and no verdict changes | Guarantee 4 | `check_refusals` |
-| No retry or failover gives a second challenge | architecture.md | `check_challenges`: derives each seed from the released secret |
-| No revision below quorum, and no skip with one | Guarantee 5 | `check_quorum` |
-| The default quorum is half of the roster | messages.md | `check_quorum`; `rosters` publishes with 4 of 8 sites, and not with 3 |
-| A failed audit suspends the site | administration.md | `check_suspensions` |
-| A restore keeps revocations, suspensions and the configuration | operations.md | `rosters`: two restores, with only the sites' checkpoints in the first |
-| No site reads a checkpoint | backup.md | `check_checkpoint`: decrypts it with the pool's key, fails with the site's, and searches the site's files |
-| No private row leaves a site | Guarantee 6 | `check_privacy`: one canary for each site, in all of its blobs |
-| Receipts, records, revisions and results are signed | README | `check_signatures` |
-| A coordinator's fault never costs an honest site its slot | architecture.md | `check_inclusion` |
+| No client moves backward, and a node that is behind does not answer | Guarantee 2 | `check_order`: also compares each head with all replies that preceded its request |
+| After a rollback or a restore, the runbook resumes the same chain. Only rounds after the snapshot are lost, a replaced key stays refused, and no site is penalized. | Guarantee 2, recovery.md | `rollback`, `rollback-majority`, `restore`, `trust-disk`; `check_lost_rounds`; `check` with site programs |
+| A restore keeps revocations, suspensions and the configuration, and no site can read the pool log | recovery.md, pool-log.md | `rosters` |
+| A revision is a function of its accepted commitments; each site counts once; nothing stale counts | Guarantee 3 | `check_revisions` for the list and the update, and `coframe replay` for the sum |
 | A result commits to its report's entries, and a record to the gates' history | proofs.md | `check_summaries` |
-| With a healthy majority, openings are at most 1.1 intervals apart | timing.md | `check_schedule` |
-| A restarting node is not a lost disk, and the pool recovers unaided | Guarantee 1, operations.md | `campaign restarts` |
-| A change of the nodes survives a minority of the smaller size | operations.md | `campaign resizing` |
-| A slow or isolated minority costs no round and no delta | timing.md | `campaign links`, `double-faults.toml` |
-| No site reads another's payload or answers, also of rounds from 0.1.0 | Guarantee 6, access.md | `check_readers`: each blob on each node, under other kinds and rounds, and with `Range` |
-| A site's replay fails if its delta is left out or reweighted, or an auditor signed another head | access.md | `check_site_replay`, `members` |
-| A replaced or revoked key is refused, and a restore keeps the head and the new keys | administration.md, backup.md | `members` |
-| An aborted round publishes nothing, and lists its saved deltas | timing.md | `check_aborts` |
-| What 0.1.0 and 0.2.0 stored opens whole; an upgrade loses no receipt, and can be killed and repeated | CHANGELOG | `upgrade` |
-| A mixture of releases keeps every promise above, and publishes in every round | operations.md | `campaign upgrade` |
-| Two different faults in a minority cost no round and no delta | timing.md | `campaign pairs` |
-| During a change of the nodes, as many disks may fail as `pool status` says, after any restarts | operations.md | `campaign margins` |
-| The base, the best revision and the previous update follow from the previous report; a skip, a halving, a revert and a lost round drop the momentum | aggregation.md | `check_succession`, `momentum` |
-| Eviction, retention and backups keep what the next round needs; the best revision is released after 8 reverts | storage.md, backup.md, aggregation.md | `momentum` |
-| No reply to a site names another site or its key; no site reads a report, a roster or withheld episodes | Guarantee 6, access.md | `check_anonymity`, `check_site_replies`, `check_readers` |
-| A restored pool refuses its auditors until they are reinstated | operations.md | `reinstate_auditor` |
+| The base, the best revision and the momentum follow from the previous report | aggregation.md | `check_succession`, `momentum` |
+| Eviction, retention and backups keep what the next round needs | storage.md | `momentum` |
+| Forgeries and excessive residuals are refused with a reason, and no verdict changes | Guarantee 4 | `check_refusals` |
+| No retry or failover gives a second challenge | Design | `check_challenges`: derives each seed from the released secret |
+| A failed audit suspends the site | administration.md | `check_suspensions` |
+| No revision below quorum, and no skip with one; the default is half of the roster | Guarantee 5 | `check_quorum`, `rosters` |
+| No private row leaves a site | Guarantee 6 | `check_privacy`: one canary for each site, in all of its blobs |
+| No reply to a site names another site or its key. No site reads another's blobs, a report, a roster, events or withheld episodes. | Guarantee 6, access.md | `check_anonymity`; `readers`: on each node, under other kinds and rounds, and with `Range` |
+| Everything is signed by a key that the root has certified | keys.md | `check_signatures`: follows the trust chain from the pool's ID |
+| Two regions sign each revision, record and result | Guarantee 7 | `check_regions` |
+| One region's wrong results change no revision, and no correct node is named | Guarantee 7, verdicts.md | `wrong-sum`, `wrong-verdicts`, also while a second region is lost; `check_inclusion`, `coframe replay`, `heal` |
+| One region's keys change no site's model | Guarantee 7 | `stolen-region`: a mock node signs with them. With a second region's key, the same mock node must make the site advance. |
+| A site's replay fails if its delta is left out, reweighted or penalized, or an auditor signed another head | access.md | `members` |
+| A live node with wrong bytes or errors costs no more than a crashed one | Design | `wrong-reads`, `-writes`, `-sends`, `-receives`, `-messages`; `read-errors`, `write-errors`; `corrupt-blobs`, `corrupt-metadata` |
+| A lost, paused, slow or isolated minority or region costs no round, and no honest site its slot | timing.md | `kill`, `pause`, `partition`, `slow-link` (0.1 MB/s), `lossy-link` (3%), `distant-regions.toml`; `check_inclusion` |
+| Rotations and revocations of keys miss no round | keys.md | `rotate-...`, `revoke-key` |
+| The nodes change between rounds, and survive a minority of the smaller size | operations.md | `grow`, `shrink`, `interrupt-grow`, `interrupt-shrink`, `replace-node`, `move-node` |
+| With a healthy majority, openings are at most 1.1 intervals apart | timing.md | `check_schedule`, on `double-faults.toml` and `default-schedule.toml` |
+| An aborted round publishes nothing; a revoked member's key is refused | timing.md, administration.md | `members` |
 | A wrong value in a command changes no key or setting | operations.md | `mistakes` |
-| After a rollback or a restore of all nodes, the runbook resumes the same chain; no head moves backward, a replaced key stays refused, and no site is penalized | Guarantee 2, recovery.md | `rollbacks`: its step `check`. Receipts of rounds that read `round_lost` are exempt. |
-| A restart of all nodes resumes within 30 s, and keeps every receipt | recovery.md | `rollbacks`: its step `restart`; `power-failures.toml` |
-| An upload at 3 Mbit/s that ends at the default deadline is included although the leader dies | timing.md | `default-schedule.toml` |
 
 The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
-transformed one. These promises have tests, but no check on a record:
+transformed one. These promises have no check here:
 
-- The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions for timeouts.
-- The coalition penalties, and the comparison of etcd's members: no campaign damages a database.
-- That no frame can be decoded from a delta, and the audit's detection rates.
-- An archive in S3, certificate rotation and `--trust-disk`.
-- The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
+- That no frame can be decoded from a delta, that no part of a revision can be attributed to a site, the site's disclosure limits, and the audit's detection rates.
+- Two regions' signatures on the heads of the pool log, which the sites' history does not record.
+- Suspensions for timeouts, the coalition penalties, organizations and approvals.
+- An archive in S3, a new node authority, wrong clocks, the failure margin that `pool status` states, and the upgrade.
+- The limits in api.md and the bounds on memory.
 
 ## Release 0.5.0
+
+A model that wrote none of the code ran these, once each, up to three at a time on 5 cores of a machine with load averages of 50 to 320. Unless a row says otherwise, the pool has three regions.
+No run forked the chain, published a wrong revision, lost a delta to a minority's fault, or let a site read another's data.
+
+| Nodes | Faults | Commit | Rounds | Result |
+|---|---|---|---|---|
+| 3 | Wrong sends, receives, reads and writes; a lossy link | `482525fb` | 16 | **Failed** (35) |
+| 5 to 7 | Wrong regions, a rollback, a restore, a partition, and lost disks in both changes | `482525fb` | 41 | Passed |
+| 5 | Site programs: a stolen region, and a rollback to before three rotations | `482525fb` | | Passed |
+| 3 | Site programs: wrong messages | `06d4b89d`; `16145c63` | | **Failed** (36); **failed** (38) |
+| 1 to 3 | `1-node` of the suite | `06d4b89d`; `16145c63` | | **Stuck** (37); passed |
+| 3 to 5 | `one-region` of the suite | `06d4b89d` | 11 | Passed |
+| 3 | Corrupt metadata and blobs, wrong writes, disk errors, a restart; `readers` | `1cb87024` | 17 | Passed |
+| 3 | Revoked and rotated keys at crash points, a move, `--trust-disk`, a rolling restart | `1cb87024` | 17 | Passed |
+| 5 to 3 | From three regions to one and back, with a revoked region | `1cb87024` | 13 | Passed with the corrected check |
+| 3 | One region: a revoked key, a wrong sum, wrong bytes, a replacement | `1cb87024` | 10 | Passed |
+| 3 to 5 | Wrong receives, changes of the nodes, a replacement | `1cb87024` | 23 | Passed |
+| 7 | `7-nodes` of the suite | `1cb87024` | 8 | Passed |
+| 5 | Distant regions with loss, and five faults | `1cb87024` | 6 | Passed with the corrected check |
+| 5 | Random, seed 11 | `c5594dfd` | 22 | Stopped at lost deltas after a majority's rollback (39) |
+| 3, 3, 3, 7 | Random, seeds 12 (one region), 14, 15 and 13 | `16145c63` | 15, 25, 18, 17 | Passed |
+| 3 to 7 | Site programs: a restore from before a growth, and then snapshots of 5 nodes of 7 | `16145c63` | 54 | Stopped in a round that did not end (40) |
+| 3 | Two rollbacks of a majority | `7abf1530` | 10 | Passed |
+| 5 | Disks lost before the writes of an earlier fault were recoded | `7abf1530` | 22 | Passed |
+| 3 | `rosters`; `members` and `mistakes` | `482525fb`; `7abf1530` | | Passed |
+| 3 | `momentum` | `482525fb` | 18 | No violation until a 600 s limit ended it |
+| 1 to 7 | The suite | `8d30619c` | | 5 of 7 passed. The other two had wrong steps, see below. |
+
+All 32 mutations were reported. Not run: the `full` preset, a schedule with an interval, and a power loss.
+
+| | Fault | Effect | Outcome |
+|---|---|---|---|
+| 35 | One node of three flips bits in what it receives | Sites took `payload_hash_mismatch` and `unauthenticated` as final. Honest deltas were missing, and the round took 60 s, not 6. | [Fixed](faulty-receivers.md) |
+| 36 | One node changes a digit in its replies | An honest site got `audit_timeout`, and a starting site exited | Fixed, as 35 |
+| 37 | None: `remove-node` from 3 nodes to 1 during a round | The removed nodes lost their keys at once, but the round needed a majority of the three. It never ended, and so neither did the change. | Fixed |
+| 38 | As 36, in a proof | A site saved evidence against an honest pool | Fixed, as 35. A site's `replay` still fails on a damaged extract, and must be repeated. |
+| 39 | Three nodes of five return to the previous round | That round kept its report and lost 6 blobs, while `reconcile` said only that no round was lost | Inherent. The message and the manual now say so. |
+| 40 | A majority returns to before the open round's uploads | The slots had receipts, so no site uploaded again, and the round did not end for two minutes | With an accepted delta, the hang was permanent, and the round is now aborted. Without a verdict it was not: on `8d30619c` the delta got `evaluation_failed` at the audits' cutoff, 135 s later, and the round published the others. |
+
+A node without a certified key serves no site, but answers `/ready` with 200. No document promises otherwise.
+
+Mistakes of the check itself:
+
+- **Damage on two nodes of three.** A node reported a complete repair while it still had wrong pieces that nothing had read. The next step damaged a second node, and 3 blobs were lost. `heal` now verifies every piece on the disk.
+- **Two regions out of three.** The suite gave region b disks from before a key rotation, omitted the documented `pool nodes --wait`, and then cut off region a. The pool rightly waited. `old-disk` now runs that command.
+- **`readers` on a lost round** found no submission to ask for, and failed as it should. It now follows a published round.
+- `check_regions` required two signatures while a pool had shrunk to one region, and `check_receipts` overlooked commitments with `?pipelined=1`.
+- The forged replies of `members` signed with one node's key, and their pattern no longer matched a message with two signatures. They now have two regions' signatures, and the replay names each forgery.
+
+## Release 0.5.0: an early check of the recovery
 
 A reviewer who wrote none of the recovery ran these once, on 4 cores that a test suite shared, and then wrote the fixes below.
 No run forked the chain, lost a receipt outside a round that reads `round_lost`, or penalized an honest site.

@@ -84,7 +84,7 @@ CAMPAIGNS = {
         "wrong-sends:0 wrong-receives:0 round heal lossy-link:b round heal "
         "corrupt-blobs:0 corrupt-metadata:0 round heal read-errors:1 write-errors:1 round heal "
         "wrong-sum:a kill:b sleep heal kill:a round round pieces end-faults "
-        "empty-disk:b round heal snapshot rotate-root-key rollback runbook round readers",
+        "empty-disk:b round heal snapshot rotate-root-key rollback runbook round round readers",
     ),
     "1-node": Campaign(
         1,

@@ -165,6 +165,8 @@ class StepRunner(ABC):
     # Faults
 
     def inject_fault(self, name: str, targets: list[int]) -> None:
+        if name == "old-disk":  # As docs/keys.md says, the disk may precede a rotation of its node's key.
+            self._faults.callback(self.run_command, "pool nodes --wait")
         if name in ("kill", "empty-disk", "old-disk"):
             self.pool.kill_nodes(targets)
             self._faults.callback(self.pool.start_nodes, targets)
