@@ -81,12 +81,12 @@ No run forked the chain, published a wrong revision, lost a delta to a minority'
 | Nodes | Faults | Commit | Rounds | Result |
 |---|---|---|---|---|
 | 3 | Wrong sends, receives, reads and writes; a lossy link | `482525fb` | 16 | **Failed** (35) |
-| 5 to 7 | Wrong regions, a rollback, a restore, a partition, and lost disks in both changes | `482525fb` | 41 | Passed |
+| 5 to 7 | Wrong regions, a rollback, a restore, a partition, and lost disks in both changes | `482525fb`, later processes `06d4b89d` | 41 | Passed |
 | 5 | Site programs: a stolen region, and a rollback to before three rotations | `482525fb` | | Passed |
 | 3 | Site programs: wrong messages | `06d4b89d`; `16145c63` | | **Failed** (36); **failed** (38) |
 | 1 to 3 | `1-node` of the suite | `06d4b89d`; `16145c63` | | **Stuck** (37); passed |
 | 3 to 5 | `one-region` of the suite | `06d4b89d` | 11 | Passed |
-| 3 | Corrupt metadata and blobs, wrong writes, disk errors, a restart; `readers` | `1cb87024` | 17 | Passed |
+| 3 | Corrupt metadata and blobs, wrong writes, disk errors, a restart; `readers` | `06d4b89d` | 17 | Passed |
 | 3 | Revoked and rotated keys at crash points, a move, `--trust-disk`, a rolling restart | `1cb87024` | 17 | Passed |
 | 5 to 3 | From three regions to one and back, with a revoked region | `1cb87024` | 13 | Passed with the corrected check |
 | 3 | One region: a revoked key, a wrong sum, wrong bytes, a replacement | `1cb87024` | 10 | Passed |
