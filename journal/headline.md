@@ -10,6 +10,12 @@ would compete for 32 cores, where the nodes alone should have 40. A scaled-down 
 The faults are first run with 40 steps, which needs a fifth of the machines. Only the headline itself uses 500.
 One more question needs these machines, since killing a process keeps the page cache: does every receipt survive when all five nodes lose their unsynced writes at peak upload?
 
+### The second visit
+
+Two questions remained for these machines. With the false stall fixed, is `overhead_s` at most 12 in all three rounds of 500 steps? It needs the same 135 client machines, for three rounds.
+And do five `large` nodes keep 8 GB and an `overhead_s` of 90 through a takeover and a repair? One machine holds three such nodes and a dozen sites, too few for an import of the sum or for saturated links.
+The nodes' disks of 32 GB allow 120 sites, on 12 client machines.
+
 ## Method
 
 Each node and each client machine is a virtual machine with 8 AMD EPYC cores and 32 GB. The network between them delays and limits packets: 70, 150 and 250 ms, 2,000, 1,000 and 500 Mbit/s, and 2,500 Mbit/s for each node.

@@ -20,7 +20,7 @@ import uvloop
 from coframe.admin.founding import ensure_pool_founded
 from coframe.aggregation.assets import PoolAssets
 from coframe.client.credentials import Credentials
-from coframe.client.link import Link
+from coframe.client.link import Link, RateLimiter
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import ClientOptions, PoolClient
@@ -120,7 +120,11 @@ class SiteWorker:
 
     async def _start_site(self, client: SiteClient) -> None:
         if self._workload.run.preload_weights:
+            # No figure includes this download, and at 10 Mbit/s that of `large` would take 16 minutes.
+            link = client.pool.connection.options.link
+            downlink, link.downlink = link.downlink, RateLimiter(None)
             await client.synchronize_weights((await client.pool.get_head()).message.weights)
+            link.downlink = downlink
         self._barrier.add(Stage.CREATED)
 
     def _create_client(
