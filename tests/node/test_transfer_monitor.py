@@ -15,6 +15,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.api import request_waits
 from coframe.node.api.request_waits import RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.node.transfers import WorkerReport
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
@@ -57,6 +58,18 @@ async def test_report_with_the_rate_to_a_distant_node_is_sent():
     async with asyncio.timeout(10):
         report = await run_until_first(monitor.run(VIEW, lambda: 0), control.reports.get())
     assert dict(report.rates_bytes_per_s) == {1: pytest.approx(100_000_000, rel=0.9)}
+
+
+@pytest.mark.parametrize(("contact_age_s", "is_stall_expected"), [(CONTACT_TIMEOUT_S, True), (90, False)])
+async def test_request_from_before_a_long_pause_reports_no_stall(contact_age_s, is_stall_expected):
+    """Its site has left, but it waits for the etcd member, which is catching up. A stall would extend the round."""
+    control, view = RecordingControl(), RoundView(None, VIEW.state)
+    view._contact_at -= contact_age_s
+    monitor = TransferMonitor(control, SimpleNamespace(node_index=0, node_count=1), 0, PeerHealth(0, 1))
+    with monitor.track_transfer(make_mocked_request("PUT", "/"), "site", 1):
+        async with asyncio.timeout(10):
+            report = await run_until_first(monitor.run(view, lambda: 0), control.reports.get())
+    assert report.is_stalled == is_stall_expected
 
 
 @settings(derandomize=True, deadline=None)
