@@ -1,6 +1,98 @@
 # The bug reports' scripts, run again
 
-The reports on 0.3.0 came with scripts, which are not in this repository. A script exits with 1 if its bug shows, 0 if it does not, and 2 if its setup fails.
+The reports on 0.3.0 and 0.4.0 came with scripts, which are not in this repository. A script exits with 1 if its bug shows, 0 if it does not, and 2 if its setup fails.
+
+## Release 0.5.0
+
+Each script ran in its own network namespace, up to 25 at once on about six cores. **The last run of 169 of 174 scripts exited 0:** all 18 of the reports on 0.4.0, and 151 of the 156 on 0.3.0.
+Three of the 151 [have another final check](#copies-with-another-final-check), and five [did not run](#scripts-that-did-not-run). Most passed once, so the races named under 0.4.0 prove little.
+The campaigns, the dashboard's steps and the variants that options select did not run, and no copy ran on the release that had its bug.
+
+### Bugs that returned
+
+All are fixed. Each test failed before its fix, except the last, whose message the script showed.
+
+| Script | Bug | Test |
+|---|---|---|
+| `restore_adopts_lost_assets` | A pool of 0.1.0 was restored from a backup that lacked its last revision before the upgrade. The repeated `pool upgrade` needed exactly those weights, so **no round could open again.** It now takes the newest that the nodes have, which affect only the gates' calibration and the metric `to_genesis`. | `test_lost_upgrade_is_repeated_without_the_weights_that_it_converted` |
+| `site_replay_misses_lost_receipts` | After a discontinuity, a site's replay dropped its abandoned receipts without a `Not checked` line. | `test_replays_name_the_discontinuity` |
+| `bag_padded_image_height` | The refusal did not name the message's fields. | `test_ambiguous_padding_is_described_by_the_message_fields` |
+| `reconcile_undoes_commands`, in its setup | A restored node advised `rotate-node-key` instead of `pool reconcile`. | `test_restored_nodes_get_their_keys_from_the_offline_root` |
+
+### Scripts whose last run exited 0
+
+The commits are **A** `482525fb`, **B** `1cb87024` with the change of `aef12d54`, **C** `ea6de850`, **D** `cb9769ab` and **E** `8d30619c`. † marks a changed copy; the helpers [changed too](#the-ports).
+
+| Directory | Scripts, by the commit of their last run |
+|---|---|
+| public-reports | **D:** `bag_wal_without_shm`, `interrupted_upload_loses_bytes`, `lerobot_repeated_column_name`, `no_proxy_exemptions`, `round_robin_upload_restarts`. |
+| triage | **D:** `absent_logs_switch_camera`, `bag_bursts_ignore_capture_stamps`, `hdf5_unwritten_actions_are_read`, `lerobot_frame_count_mismatch_is_misread`, `majority_unavailable_after_restart`, `member_change_misses_opening_round`, `paused_api_worker_hides_opening`†, `reinstalled_node_restarts_chain`, `reissue_during_audit_suspends_site`, `restore_reuses_revision_number`, `single_node_ignores_bad_checksum`, `snapshot_start_forks_chain`, `snapshot_start_loses_acknowledged_writes`. |
+| configurations | **A:** `configure_discards_given_gate`, `deep_export_exceeds_tolerance`, `huge_timeout_breaks_status`†, `whitening_fails_brighter_site`. **B:** `configure_discards_quorum_percent`†, `gradient_checks_displace_unit_checks`†, `join_pins_stale_quorum`†, `motion_loss_suspends_honest_sites`†, `state_hides_single_frame`. |
+| core | **E:** `abandoned_audit_without_offense`†, `diverged_etcd_member`†, `diverged_member_rolls_chain_back`†, `failing_reducer_blocks_publication`†, `receipt_without_piece`†, `unchecked_working_copy`†, `unreadable_piece_never_repaired`†. |
+| dependencies | **A:** `blob_volume_metrics`, `minimum_versions`, `slow_name_lookup`, `unresolvable_peer`. **B:** `blocked_archive_mount`†, `unmounted_archive`†, `unreadable_piece`†. |
+| guards | **A:** `orphaned_answers_stop_the_pool`†, `raft_port_accepts_tls_1_2`, `restore_endpoint_blocks_workers`†, `revoked_site_is_combined`, `token_requests_have_no_limits`†, `upload_race_stops_round_time`, `withheld_answer_avoids_suspension`. **B:** `revoked_administrator_reinstates_itself`†. **D:** `key_rotations_block_reissue`†. **E:** `anonymous_requests_block_workers`†, `slow_checkpoints_block_reconcile`†. |
+| logs | **A:** `enroll_ascii_locale`, `site_slow_download_advice`. **E:** `bag_clock_step_backward`†, `bag_duplicate_video_messages`†, `bag_padded_image_height`†, `bag_short_velocity_array`, `bag_single_channel_video`†, `bag_video_loss_after_slow_start`†, `bag_video_rate_drop`, `hdf5_external_links`†, `hdf5_standard_jpeg_colors`†, `lerobot_overlapping_video_ranges`†, `lerobot_rotation_metadata`†, `lerobot_timestamps_start_at_one_period`†, `lerobot_unfinished_session`†, `lerobot_unlisted_episodes`, `lerobot_video_longer_than_episode`†, `lerobot_video_start_offset`†, `lerobot_wall_clock_timestamps`†. |
+| node-changes | **A:** `administrators_revoke_each_other`, `backup_skips_blobs_after_not_found`†, `expired_certificates`, `growth_then_failure_locks_sites_out`, `overlapping_backups_roll_back`, `restore_forks_after_reinstatement`, `retired_certificate_is_refused`. **B:** `corrupt_update_stripe_is_published`†, `move_abandons_needed_disk`†, `reconcile_undoes_commands`†, `retention_during_backup`†, `upload_race_stops_round_clock`†. |
+| operations | **A:** `backup_keeps_damaged_blob`, `configure_before_reconcile_drops_settings`†, `late_enrollment_request_resets_members`, `quorum_percent_depends_on_option_order`, `reconcile_ignores_invited_sites`, `repeated_revert_is_dropped`, `replaced_administrator_key_takes_over_restore`, `restore_deletes_revert_weights`, `restore_locks_site_out_of_roster`, `second_restore_breaks_backups`, `status_fails_after_reconcile`. **B:** `repeated_remove_node_shrinks_twice`†, `restored_node_installed_over_survivor`†. **D:** `restore_adopts_lost_assets`†. |
+| pilot | **A:** `01_status_fails_after_reconcile`, `02_model_export_ignores_site_settings`, `03_status_reports_accepted_sites_missing`, `04_join_advice_is_refused`, `05_disclosure_misses_declined_rounds`, `06_evaluate_filters_other_data`, `07_evaluate_fails_after_restore`, `08_data_path_depends_on_working_directory`, `09_finetune_ignores_interrupt`, `10_site_replay_omits_aborted_round`, `11_printed_commands_are_not_quoted`, `12_configure_overwrites_requested_gate`, `14_explain_calls_published_round_skipped`, `15_python_api_raises_numpy_errors`. **C:** `13_explain_names_group_of_one_site`. |
+| rounds | **C:** `api_outage_does_not_stop_round`, `crash_and_restart_loses_upload_credit`†, `cut_link_blocks_rejoin`, `full_disks_exhaust_upload_limit`, `one_way_cut_holds_uploads`, `stalled_node_closes_round_early`, `stalled_node_holds_uploads`, `withheld_answer_avoids_suspension`. |
+| scale | **A:** `archive_disks_fill_with_reports`†, `capacity_scan_stops_old_pool`, `invitation_file_names_collide`, `large_revocation_fails_halfway`, `revert_to_archived_revision_times_out`†. |
+| site | **A:** `capped_replay_never_finishes`, `concurrent_rotation_loses_key`, `damaged_weights_fail_audit`, `deleted_logs_stay_in_training`, `export_ignores_action_scale`, `killed_export_leaves_file`, `partial_copy_trains_held_out`, `pending_upload_ignores_limits`†, `python_api_shapes`, `rescan_never_recovers`†, `resumed_download_times_out`, `site_replay_omits_aborted_round`, `status_hides_refused_key`. **B:** `damaged_state_accuses_pool`†, `declining_site_sends_report`, `full_disk_abandons_audit`, `min_quorum_ignores_quorum_percent`†. **D:** `follow_exits_without_checks`†, `restart_needs_logs_for_audit`, `site_replay_misses_lost_receipts`†. |
+| storage | **A:** `archive_hang_stops_pool`†, `archive_hang_stops_repair`†, `archive_mount_absent`†, `archive_prevents_recoding`†, `cached_check_serves_corrupt_blob`, `damaged_owner_file`, `epoch_file_bit_flip`, `full_node_counts_as_spare`, `known_2_damaged_value_is_served`, `known_3_differing_members_serve`, `longer_retention_reports_loss`, `lost_archive_object_is_not_reported`†, `lost_pool_blob_is_not_reported`, `margin_ignores_unchecked_rounds`, `read_error_is_never_repaired`, `rolled_back_status_file`, `short_retention_stops_repair`, `working_copy_bit_flip`†. **B:** `archive_reads_fill_disks`†, `known_4_snapshot_before_growth`†, `known_9_majority_stays_down`†, `sqlite_log_bit_flip`†. **D:** `known_5_trust_disk_forks`†. **E:** `known_1_etcd_damage_spreads`. |
+
+The 18 of `triage` and `public-reports` also exited 0 on A. Three pass because the pool publishes nothing. The controls of `restore_reuses_revision_number` and `reinstalled_node_restarts_chain` do publish.
+That of `snapshot_start_forks_chain` exits 2: three of six sites resume no pool, whichever disks it has. In a further copy the other three then return. With and without the snapshot, the pool resumed at their revision 2 and published 3.
+
+### Scripts that did not run
+
+| Script | Why | Its fault is covered by |
+|---|---|---|
+| `reconcile_loses_upgrade_silently` | `pool init` creates no pool of version 2. | `test_restore_across_an_upgrade_keeps_the_later_revision_and_settings` |
+| `reconcile_never_finishes` | No round opens while its only site is away, so the 8,000 rounds never ran. | `test_recovery_that_is_killed_among_many_lost_rounds_completes_them`, which also passed once with 8,000 rounds, in 98 s on D |
+| `late_write_corrupts_next_upload` | Its library and its waits need the files of `working-v1`. It was not ported. | `test_late_write_does_not_reach_the_next_upload` |
+| `restore_with_36_sites`, which had no bug | It counts the holders of checkpoints. | `test_restore_from_before_a_snapshot_entry_takes_the_headers_from_the_sites`, with one site |
+| `etcd_older_version` | It needs etcd 3.5. | Not checked |
+
+### Failures under load
+
+These failed while they had about half a core or less, and passed unchanged with more. The first two showed their bug's own symptom.
+
+- `abandoned_audit_without_offense`: the retrying site got `round_timeout` once, at nice 19 and a load average near 300. Three later runs gave `audit_timeout`. I assume that the nodes' real stalls were credited; their logs were not kept.
+- `anonymous_requests_block_workers`: the sites took 49 s once, beside ten other pools, against a limit of 30 s. In three later runs they took at most 1 s. So a node with less than a core can still be stalled by 1,500 connections.
+- Timeouts of the setup: `state_hides_single_frame`, `motion_loss_suspends_honest_sites`, `gradient_checks_displace_unit_checks`, `diverged_etcd_member`, `slow_name_lookup`, `orphaned_answers_stop_the_pool`, pilot 13, `large_revocation_fails_halfway`,
+  `damaged_weights_fail_audit`, `declining_site_sends_report`, `full_disk_abandons_audit`, `restart_needs_logs_for_audit` and `archive_reads_fill_disks`.
+
+### The ports
+
+The copies of [0.4.0](#copies) were made again, except node-changes 5 and cluster 5. Every other nonzero exit was a setup that needed one of these changes:
+
+| Scripts | Change |
+|---|---|
+| Helpers | The imports and paths of 0.5.0. A first command founds the pool. Sites on the bare HTTP API, and simulated ones between runs, store the pool log. Writes name the request hash. Setups run `site apply`. |
+| Scripts that restart all nodes | They run `pool reconcile`, with `--abandon-sites` if their simulated sites have exited, or wait for the head instead of `/ready`. |
+| `paused_api_worker_hides_opening` | It tolerates that the supervisor has replaced the paused worker. |
+| `corrupt_update_stripe_is_published` | One region, since three exchange no stripes. It first exited 0 without changing a byte, and now asserts that it has. |
+| `key_rotations_block_reissue` | It reissues after 1,700 rotations instead of 4,000, since the pool refuses more than 2,000 between two openings. At that limit, a manual reissue took 2 s. |
+| `revoked_administrator_reinstates_itself` | Its body arrives at 4 kB/s, so that the node keeps the request open. |
+| `slow_checkpoints_block_reconcile`, `restore_endpoint_blocks_workers` | The log's endpoints. The administrator's log exceeds 64 KiB, and its last setting must be recovered. |
+| `known_1_etcd_damage_spreads` | It writes to the store, and asserts 6,500 new Raft entries. |
+| `known_5_trust_disk_forks` | The two nodes must resume with all three revisions. Node 2 then starts, because the simulator supplies no weights. |
+| `damaged_state_accuses_pool`, `configure_discards_quorum_percent`, `min_quorum_ignores_quorum_percent` | In turn: longer waits; a longer deadline, and no wait for the sites' exit; an abort that may find the round ended |
+
+Another model read the copies, and found two that could not fail: my first `known_1`, whose concurrent writes shared Raft entries, and `slow_checkpoints`, whose small log needed no permit. The table has their second versions, which it has not read.
+
+### Copies with another final check
+
+| Script | It required | Now |
+|---|---|---|
+| `lerobot_unfinished_session` | 5 of 6 episodes after a null file index | 3 are read. The other two are named as ambiguous, and read with the offered assumption. |
+| `follow_exits_without_checks` | Exit 1 if the pool has lost the site's revision | Such a pool serves its chain only after a discontinuity. The replay then exits 0, and must name the abandoned revision. |
+| `restored_node_installed_over_survivor` | A working restore, or any exit of the old node | It returns as soon as that node exits, and requires a message that names `pool restore`. |
+
+**Wrong guess:** that `nice` would let the scripts use idle cores. With autogroup scheduling, each node's own session ignores it; in one shared session, 25 scripts got fewer than four cores.
+
+## Release 0.4.0
+
 153 of them ran once on 1c11965, each in its own network namespace, at load averages of up to 200 on 32 virtual CPUs. The reruns and the copies ran on 0c052ed. No run showed a regression.
 
 | Scripts | Result |
@@ -13,7 +105,7 @@ The reports on 0.3.0 came with scripts, which are not in this repository. A scri
 One pass proves little where the bug needs a race: guards 5 and 9, node-changes 5 and 10, storage 7, site 5 and pilot 9 can exit 0 on 0.3.0 too.
 One more, `reconcile_never_finishes.py` of scale 2, ran only on 0c052ed and exited 0. The counts exclude it, the campaigns, the dashboard's manual steps, dependencies 5 and 6, and the variants that a script's options select.
 
-## The last run
+### The last run
 
 All 153 ran again on f83b481, and the copies on 1008c83. In between, only the site's choice of inputs and the deletion of sample traces changed.
 
@@ -28,7 +120,7 @@ The script of site 3, `rescan_never_recovers.py`, waits for a mismatch that no l
 That copy exits 1 on 0.3.0, and a second reader found it as strict. The three copies with an archive's `v1/` for scripts that exit 0 passed too, as did dependencies 6.
 Dependencies 5 needs etcd 3.5, and has never run. `reconcile_never_finishes.py` was not repeated.
 
-## Runs that did not exit 0
+### Runs that did not exit 0
 
 | ID | Script | First run | Cause | Unchanged reruns |
 |---|---|---|---|---|
@@ -63,7 +155,7 @@ Guards 9 needs 19 rotations a second. Side by side for 40 s, at a load average o
 [the fix](bugs/key-rotations-block-reissue.md) adds a read to each rotation. Between the two reruns, a copy with setup timeouts of 600 and 650 s instead of 210 and 260 s exited 0 after 182 s.
 In both passes the reissue took 2 s, against a limit of 15 s.
 
-## Copies
+### Copies
 
 Each copy ran once on 0c052ed, where it exited 0, and once on the release 0.3.0, where it exited 1 with the reported symptom. Except for cluster 5, no copy changes the final check or a harness.
 The originals of storage 18, dependencies 3 and dependencies 4 exit 0, but their archives lack `v1/`, so the nodes store nothing there.
@@ -98,7 +190,7 @@ With a quorum of 3, the first published nothing, because [the gate refused one s
 
 The campaign `fault_campaign.py` needs one change in `check_history.py`: check N8 has `versions in ({1}, {2}, {3}, {4})`, which admits format version 4. Its runs are not counted here.
 
-## Second reading
+### Second reading
 
 A model that did not write the copies compared each with its original, and found no final check changed. Two were weaker: cluster 5 ran no round and accepted a shorter chain,
 and configurations 1 audited only the first weights. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.

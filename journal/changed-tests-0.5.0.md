@@ -192,3 +192,27 @@ In each case the checks still require blobs that rebuild those weights, so they 
 The proxy of `test_store_logs.py` counts a body before it sends it.
 
 Both checks now also require the current head's and the best revision's weights, and decide on a snapshot from the round's record. That reader wrote the change, and with it the mock reports every case above.
+
+## Every deleted test, by its successor
+
+On `cb9769ab`, 163 test functions of 0.4.0 no longer exist under their name. A model that wrote none of the changes listed them by script. It read about 20 whose successor was unclear,
+and about 90 successors; the other rows rest on the names and on the readings above. `test_` is left out. **One fault had no test:** a single node's snapshot from before a growth, an expected failure in 0.4.0.
+It is now `test_old_disks.py::test_a_snapshot_from_before_a_growth_serves_no_old_head`, which passes. With the other two nodes running, one manual run showed that the old node rejoins them.
+
+| Old file, and how many | Successors, or why the fault cannot occur |
+|---|---|
+| `test_old_disks` 9, `test_start_check` 4, `test_rollback_proof` 3, `test_damaged_metadata` 2 | `a_pool_from_snapshots_opens_no_round_before_its_sites_have_answered`, `a_majority_publishes_nothing_before_its_sites_have_answered`, `the_newest_change_of_a_member_outlives_a_rollback`, `disks_from_before_a_restore_adopt_its_members`, `metadata_that_is_older_than_the_blobs_continues_the_chain`, `which_report_supersedes_a_serving_pool`, `upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_release_keeps_it`, and the new test |
+| `test_reconciliation` 10 | `commands_that_the_recovery_would_undo_are_refused`, `recovery_that_is_killed_among_many_lost_rounds_completes_them`, `supply_endpoints_read_no_body_outside_a_recovery`, `revisions_of_an_abandoned_site_keep_their_numbers_or_are_named`, `site_that_joined_after_the_backup_is_awaited`, `stalled_uploads_of_a_site_do_not_block_the_administrator`, `suspension_in_the_newest_round_is_recovered`, `backup_with_altered_members_is_refused`, `restore_across_an_upgrade_keeps_the_later_revision_and_settings` |
+| `test_restore` 6 | `older_log_that_arrives_later_displaces_nothing`, `site_that_has_lost_its_log_does_not_resume_the_pool`, `key_that_was_replaced_after_the_backup_stays_replaced`, `repeated_upgrade_stores_the_log`, `revert_in_the_restored_pool_is_refused_until_the_recovery`, `tampered_uploads_are_refused` |
+| `test_backup` 4 | `log_of_a_backup_is_not_older_than_its_members_and_history`, `pool_that_enters_a_recovery_during_a_backup_replaces_no_backup`, `pool_that_has_abandoned_a_revision_replaces_no_backup_that_has_it`, `recovery_waits_for_an_unreachable_archive` |
+| `test_start_state` 13, `test_repeated_installation` 8, `test_foreign_disks` 3 | `a_restore_that_is_copied_over_a_surviving_machines_data_is_refused`, `a_restore_that_is_installed_again_erases_no_record`, `a_restore_of_an_earlier_release_keeps_only_a_node_set_that_it_has_hashed`, `the_node_set_of_an_earlier_release_is_verified_and_migrated`, `a_damaged_node_set_is_refused`, `no_damage_to_an_owner_file_makes_a_node_refuse_its_own_disk`, `a_replacement_refuses_a_disk_without_an_owner`, `a_running_node_claims_an_etcd_directory_that_it_creates_again`, `a_replacement_takes_part_in_the_first_start`, `reinstalled_nodes_never_serve_the_same_pool_again`, `a_reinstalled_minority_rejoins_and_founds_no_second_pool`. The owner file's vector is only read now. |
+| `test_checkpoints` 6, `test_checkpoint_routes` 1, `test_member_writes` 1, `test_format_vectors` 1, `test_route_guards` 1 | Nothing is merged any more: `replay_of_concurrent_writers_gives_the_stored_records`, `held_changes_apply_to_the_adopted_records`, `only_the_pool_decrypts_an_intact_entry`, `entries_show_neither_a_member_nor_the_kind_of_its_change`, `recovering_pool_accepts_any_log_that_a_witness_can_download`, `recovery_takes_the_uploads_of_a_site_that_is_revoked_during_their_bodies`. Any key may upload a signed log, so a revoked auditor is no longer refused there. |
+| `site/test_client` 4, `test_revoked_site_report` 1 | `site_stops_at_a_pool_that_has_skipped_rounds_since_a_rollback`, `delta_is_submitted_while_the_log_request_stalls`, `number_of_best_weights_copies_is_bounded`, `refused_session_does_not_cancel_an_upload_in_progress` |
+| `test_prover` 3, `test_changing_trace` 4, `test_damaged_round_files` 3, `test_damaged_trace` 1 | No seed is stored: `a_second_seed_is_refused`, `concurrent_calls_answer_only_one_of_their_seeds`, `second_challenge_is_refused_after_restart_and_failover`, `valid_proof_for_another_earlier_answer_is_refused`, `site_passes_the_audit_after_a_kill_during_an_answer` |
+| `test_settings_copy` 2, `test_directory_sweep` 1, `test_state_checksum` 1 | `laxer_limit_needs_apply_and_a_stricter_one_does_not`, `site_recovers_from_a_changed_digit_of_a_limit_and_names_its_file`, `checksums_of_the_previous_release_are_verified` |
+| `test_upgrade` 12, `test_rolling_upgrade` 1, `test_stored_state` 2, `test_revert_records` 1, `test_site_anonymity` 2 | No old round continues: `round_that_the_upgrade_interrupts_gives_each_receipt_a_verdict_and_no_penalty`, `site_of_an_earlier_release_is_told_to_upgrade_and_gets_no_penalty`, `upgrade_names_the_sites_that_have_yet_to_upgrade`, `backup_of_an_earlier_release_is_restored_and_upgraded`, `three_nodes_and_their_site_daemons_continue_the_chain`, `no_reply_names_another_site`, and those of similar names in `tests/release/` |
+| `test_mixed_releases` 1, `test_ledger_catalog` 3, `test_links` 2, `test_round_clock` 1, `test_transfer_monitor` 1, `test_archive_markers` 1, `test_archive_faults` 1, `test_site_model` 1, `test_metadata_checksums` 1 | They need a running node of an earlier release. What remains of them: `nothing_expires_until_every_node_has_published_its_retention`, `first_eviction_needs_the_markers_of_a_majority`, `links_of_a_silent_node_count_as_broken`, `time_runs_only_while_a_majority_has_an_api_worker`, `an_interrupted_conversion_of_an_earlier_database_is_repeated`. The rounds that 0.2.0 expired are [still weaker](#still-weaker). |
+| `test_old_formats` 3, `test_round_timer` 2, `test_audit_sampling` 1 | In version 5: `forged_probe_embedding_suspends_from_version_3`, `round_timeouts_count_as_abandoned_audits_after_the_allowance`, `old_pool_with_the_genesis_weights_learns_half_as_fast_as_a_new_one`, `answers_share_one_timeout`, `deadline_that_does_not_fit_the_interval_is_shortened`, `delta_that_crafted_inputs_steer_to_a_random_target_passes` |
+| `test_stripe_faults` 2, `node/test_slow_nodes` 3, `blobs/test_slow_nodes` 1, `test_peer_health` 3, `test_slow_founder` 1, `test_congestion` 1, `test_relay` 1 | `error_that_one_node_repeats_in_every_encoding_is_not_published`, `reduction_whose_stripes_stop_arriving_is_repeated`, `deltas_are_spread_evenly_and_only_those_of_a_lost_node_move`, `writes_avoid_an_excluded_node_without_voting_against_it`, `the_probe_timeout_grows_with_the_election_timeout_and_the_round_trip`, `only_a_long_path_gets_bbr`, `partition_holds_back_only_the_traffic_between_its_sides`. The marker files are gone. |
+| `test_uploads` 2, `test_resumed_answers` 1, `test_admission` 1, `test_request_bodies` 1 | `concurrent_stream_with_other_bytes_cannot_change_the_blob`, `mirror_yields_its_space_and_ends_with_its_round`, `transfers_resume_after_each_cut`, `repeated_commitment_can_move_to_another_node`, `large_body_arrives_whole_and_keeps_the_connection`. An interrupted answer now keeps its working copy on purpose. |
+| Nine files of `logs/`, 18 | Each guess became an assumption or an option: `frames_around_a_backward_clock_step_are_left_out_and_named`, `nv12_layouts_of_equal_size_need_an_assumption`, `camera_with_almost_no_motion_is_used_once_it_is_declared_static`, `site_keeps_its_camera_if_only_the_other_has_enough_transitions`, `video_with_more_frames_than_rows_needs_its_assumption`, `episode_with_unwritten_frames_is_named`, `generic_camera_key_matches_a_named_camera_only_by_the_option`, `runs_of_one_script_are_held_out_only_by_name`, `larger_unit_is_refused_unless_the_unit_is_declared`, `libero_copy_without_attributes_needs_its_conventions` |
