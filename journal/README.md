@@ -28,7 +28,7 @@ current workloads.
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md), [shares](audit-shares.md), [refusal bounds](audit-bounds.md), [the trace](audit-trace.md), [version 3's bytes and speed](audit-version-3.md), [the verifier in C](audit-verifier.md), [the trace in memory](audit-memory.md), [the fixed cost of the answers](audit-answers.md), [forgers that influence the draws](audit-influence.md), [the warm-up](audit-warmup.md), [a review of version 3](audit-review.md), [every forgery's refusal rate](audit-detection.md), [wide models and the forgeries' harm](audit-width-and-harm.md) |
 | Rounds | [The round protocol](round-protocol.md), [the close in two regions](two-region-publication.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [the default quorum](default-quorum.md), [report proofs](report-proofs.md) |
 | Access | [Who reads a delta](delta-access.md), [hiding the sites from each other](site-anonymity.md), [blind separation](blind-separation.md), [what a delta discloses](privacy-measurements.md), [recipe limits](recipe-limits.md), [the site's default limits](site-limit-defaults.md), [users' files](user-files.md), [certificates](certificates.md) |
-| Upgrade | [One owner for each format](round-format.md), [mixed releases](mixed-releases.md), [the record](upgrade-record.md), [converting the weights](upgrade-conversion.md) |
+| Upgrade | [One owner for each format](round-format.md), [mixed releases](mixed-releases.md), [the record](upgrade-record.md), [converting the weights](upgrade-conversion.md), [killing it at each step](killed-upgrade.md) |
 | Blobs | [The data path](data-path.md), [the upload scheduler](upload-scheduler.md), [its order under saturation](ingest.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md), [one view of the peers' health](peer-health.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [what a delta costs it](metadata-cost.md), [restoring a backup](restore.md), [changing the node count](node-changes.md), [its votes and their exhaustive search](membership-search.md), [operators' mistakes](operator-mistakes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [deterministic simulation](deterministic-simulation.md), [losing three of seven nodes](node-loss.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |

@@ -13,13 +13,13 @@ install_from_apt() {
         apt-get "$@" update &&
         apt-get "$@" download etcd-server &&
         dpkg-deb --extract etcd-server_*.deb package &&
-        package/usr/bin/etcd --version | grep -q '^etcd Version: 3\.[456]\.' &&
+        package/usr/bin/etcd --version | grep -q '^etcd Version: 3\.[45]\.' &&
         mv package/usr/bin/etcd "$directory/bin/etcd"
 }
 
 install_from_conda_forge() {
     MAMBA_ROOT_PREFIX="$directory/conda-root" CONDA_PKGS_DIRS="$directory/conda-root/pkgs" \
-        "$1" create --yes --quiet --prefix "$directory/conda" --override-channels --channel conda-forge 'etcd>=3.4,<3.7' &&
+        "$1" create --yes --quiet --prefix "$directory/conda" --override-channels --channel conda-forge 'etcd>=3.4,<3.6' &&
         cp "$directory/conda/bin/etcd" "$directory/bin/etcd"
 }
 
@@ -34,7 +34,7 @@ done
 rm -rf "$directory/apt" "$directory/conda" "$directory/conda-root"
 
 if [ ! -x "$directory/bin/etcd" ]; then
-    echo "error: cannot install etcd with apt-get, micromamba, mamba or conda; put etcd 3.4 to 3.6 on PATH" >&2
+    echo "error: cannot install etcd with apt-get, micromamba, mamba or conda; put etcd 3.4 or 3.5 on PATH" >&2
     exit 1
 fi
 "$directory/bin/etcd" --version | head -n 1
