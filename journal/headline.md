@@ -27,7 +27,45 @@ A third of the sites is in each region. `monitor_node.py` applies the faults aft
 
 ## The answer
 
-**The schedule held. The goal of 12 s was met in one round of three, and the run with 500 steps was not repeated after the fix.** It used 135 client machines, and region a was lost in every round.
+**The schedule held, and `overhead_s` was 9.5, 7.8 and 7.6.** This is one run, of the sources of e9091c69 before its last rebase, with a clean checker and a matching replay. We started 141 client machines, and used the 135 that hashed fastest.
+
+| Round | Region a | Closed | Accepted | Last answer, s after the close | Commit | First outcome | `overhead_s` | `round_s` | Between regions, GB |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Paused | At the last receipt | 400 | 3.7 | 4.9 | 7.4 | 9.5 | 92 | 4.8 |
+| 2 | Killed | At the deadline | 399 | 2.6 | 3.6 | 6.0 | 7.8 | 108 | 5.0 |
+| 3 | Paused | At the deadline | 397 | 2.2 | 3.3 | 5.7 | 7.6 | 127 | 5.8 |
+
+The rounds opened 181.2 and 181.7 s apart. In the 20 s after each loss, no two receipts were more than 2.2 s apart. The largest node had 2.06 GB.
+Four deltas were `late`, on machines that lost 500 and 970 core-seconds to other tenants. One site with 3 Mbit/s began its upload 9 s before the deadline, and three began 24 to 30 s after it.
+So choosing the fastest machines at the start did not prevent late sites. In round 3, one site got the outcome only after 30 s.
+
+The figure has 4.3 to 4.7 s from the commit to the 95th percentile, about 1.1 s of publication, and the last site's audit. That audit took at most 3.7 s here. For a last site with 3 Mbit/s it takes 8 to 9 s, which would give about 14.
+This is why the rounds of 40 steps that closed early took 11.8 to 13.5: in a burst, the last receipt is always that of a slowest link. We changed nothing for it.
+
+### From the commit to the first outcome
+
+These 2.3 to 2.5 s are the revision's finality: 200 sites acknowledge its log entry, one write stores their replies, and a second makes it final.
+
+- On one machine with idle links it took 1.2 s. A worker's replies waited for its previous transaction, so most needed two. They now wait at most 50 ms.
+- **We expected that to help at scale, and it did not.** A watch on one etcd member showed the first reply 1.0 and 1.4 s after the entry, the 200th after 1.5 s, and finality after 2.2 and 2.3 s.
+  The replies arrived in bursts 0.3 to 0.5 s apart, so a write took 0.7 s or more instead of 0.27. The sites' downloads fill the nodes' links at that time, and probably delay Raft. We did not measure that queue.
+- It does not delay the 95th percentile, whose download begins with the entry and ends 2 s after finality. Pacing the downloads would make the revision final sooner, and the slowest sites later.
+
+### A region that resumes at the deadline
+
+One machine reproduced it (`overhead_s` 8.4 against 2.7), and so did the deterministic simulator, where the close came 5 to 9 s late. It had three causes, and a test fails without each change.
+
+| Cause | Change |
+|---|---|
+| The resumed core worker saw that its API workers had been silent, before it read their reports | It skips the check after its own pause. |
+| After a pause of under 20 s, answered pings made the node "slow" instead of cut off. It was then available and stalled, which moves the deadline. | Once a node has had no contact for 5 s, only a read restores it. |
+| Requests from before the pause waited for the etcd member, and their worker reported a stall | It reports none once its sites have left. |
+
+The close is now within 0.1 s of the deadline in the simulator (`tests/deterministic/test_returning_region.py`). It was not repeated on separate machines.
+
+### The first run
+
+It met the goal in one round of three. It also used 135 client machines, and region a was lost in every round.
 Unless a row says otherwise, every run below had a clean checker and a matching replay.
 
 | Round | Region a | Closed | Accepted | `overhead_s` | `round_s` | Between regions, GB |
@@ -51,8 +89,8 @@ After both changes, with 40 steps and one site that is never in time:
 | Paused at the peak | 399 | 8.1 | 3.9 |
 | Paused at the peak, and resumed 1.2 s before the deadline | 399 | 14.7 | 11 |
 
-In the first two, the first site learned of the outcome 2.5 s after the commit, as before: the local read did not remove that wait, and its cause is unknown.
-The third round still got the whole allowance. Its returning nodes served sites for 14 s without a quorum, which is a stall by the rules, but we did not confirm that cause.
+In the first two, the first site learned of the outcome 2.5 s after the commit, as before: the local read did not remove that wait, which is [the finality](#from-the-commit-to-the-first-outcome).
+The third round still got the whole allowance. Its returning nodes served sites for 14 s without a quorum, which was a stall by the rules of that time.
 
 ### The other faults
 

@@ -50,3 +50,23 @@ In the third row the lost region held etcd's leader each time, and the first new
 | Returns with empty disks | 14.7 | 2.9 |
 
 Its two nodes served again 13 to 22 s after their start. In a young cluster about 10 s of that pads etcd's log, 32 entries to a round trip.
+
+## Alternated with release 0.4.0
+
+`region_rounds`, at b46adaea, three times in turn on an otherwise idle machine. The five workloads ran side by side, on 9, 9, 6, 6 and 2 cores. Every run that ended had a clean checker and a matching replay.
+The figures are from the second round, on warm connections, and for `round-trips` from rounds 3 to 5.
+
+| Measure | 0.4.0 | 0.5.0 | Goal |
+|---|---|---|---|
+| `burst`: `round_s` | 19.5, 19.8, 19.7 | 6.5, 4.5, 5.8 | A third: met |
+| The same in the first round | 25.7, 26.4, 25.5 | 8.1, 7.1, 7.9 | Met |
+| `publish_s` | 5.0, 4.5, 4.4 | 1.0, 1.0, 1.5 | 2.5: met |
+| `three-nodes`: `round_s` | 20.3, 18.9, 20.2 | 4.5, 4.8, 4.6 | |
+| With 0.1% loss | No run ended within 230 s | 4.7, 5.7, 5.0; no slow node | 1.5 times: met |
+| Its bytes, against no loss | | 1.03, 1.00, 1.00 | 1.1: met |
+| `round-trips`: the slowest site's requests, in round trips of 200 ms | 33 to 48 | 12.9 to 13.4 | 10: **missed** |
+| `region-killed`: `max_receipt_gap_s` | 2.9, 2.1, 2.4 | 2.2, 1.8, 2.4 | 4: met |
+| Its `round_s` | 37.8, 33.7, 40.3 | 18.7, 16.8, 19.2 | 1.5 times a healthy round: **missed** |
+
+The killed round takes 2.3 to 2.4 times its own run's first round, and 2.9 to 3.7 times a warm one. Its slowest submission takes 13 to 15 s: after the election, every piece and every write crosses the link of 250 ms and 200 Mbit/s.
+The round trips include the CPU time of three nodes on two cores; an earlier run had 11.5. The round trips to a site, the interrupted upload and the site with 3 Mbit/s were not alternated.
