@@ -216,3 +216,27 @@ It is now `test_old_disks.py::test_a_snapshot_from_before_a_growth_serves_no_old
 | `test_stripe_faults` 2, `node/test_slow_nodes` 3, `blobs/test_slow_nodes` 1, `test_peer_health` 3, `test_slow_founder` 1, `test_congestion` 1, `test_relay` 1 | `error_that_one_node_repeats_in_every_encoding_is_not_published`, `reduction_whose_stripes_stop_arriving_is_repeated`, `deltas_are_spread_evenly_and_only_those_of_a_lost_node_move`, `writes_avoid_an_excluded_node_without_voting_against_it`, `the_probe_timeout_grows_with_the_election_timeout_and_the_round_trip`, `only_a_long_path_gets_bbr`, `partition_holds_back_only_the_traffic_between_its_sides`. The marker files are gone. |
 | `test_uploads` 2, `test_resumed_answers` 1, `test_admission` 1, `test_request_bodies` 1 | `concurrent_stream_with_other_bytes_cannot_change_the_blob`, `mirror_yields_its_space_and_ends_with_its_round`, `transfers_resume_after_each_cut`, `repeated_commitment_can_move_to_another_node`, `large_body_arrives_whole_and_keeps_the_connection`. An interrupted answer now keeps its working copy on purpose. |
 | Nine files of `logs/`, 18 | Each guess became an assumption or an option: `frames_around_a_backward_clock_step_are_left_out_and_named`, `nv12_layouts_of_equal_size_need_an_assumption`, `camera_with_almost_no_motion_is_used_once_it_is_declared_static`, `site_keeps_its_camera_if_only_the_other_has_enough_transitions`, `video_with_more_frames_than_rows_needs_its_assumption`, `episode_with_unwritten_frames_is_named`, `generic_camera_key_matches_a_named_camera_only_by_the_option`, `runs_of_one_script_are_held_out_only_by_name`, `larger_unit_is_refused_unless_the_unit_is_declared`, `libero_copy_without_attributes_needs_its_conventions` |
+
+## The last changes: from `482525fb` to the code freeze
+
+**This reading is a model's too,** one that wrote none of the changes. It compared the syntax tree of every modified test file, and the merged fixtures with the deleted ones. No test was deleted, and no timeout, seed or workload was eased.
+
+| Test | Change | Finding |
+|---|---|---|
+| `tests/support/`: `PoolFixture` | It replaces `ApiPool` and `TrainingPool`, and the setup of `LivePool` | The same definitions, timeouts, worker counts and witnesses |
+| `test_large_logs.py`: another unit in a later batch | The factor is 1/1000 instead of 57 | A new test has 57, and requires that all training ends |
+| `test_dashboard_statements.py` | The silent node is also in `lost_nodes` | `test_dashboard_alarms.py` has the former case |
+| `test_accumulator.py` | 1 concurrent evaluation of 300 million weights instead of 2 | A tighter memory bound |
+| `test_wrong_timeouts.py` | A replaced answer passes, with a control and a forger | Stricter. A dropped answer is a new expected failure. |
+| `mutations.py` | Two edits follow the code | The search still finds both defects |
+| `tiers.py` | Eight entries moved to the slow tier | Unchanged tests, which CI runs |
+
+Of 17 mutations of the new code, 15 failed a test. The two others would each let a forger avoid its offense: the receiving node accepts any spelling of an answer's target, and the regions ignore a key rotation.
+The product was right in both, and only its helper functions had tests. `test_answer_target_that_the_regions_would_not_verify_is_refused` and `test_offenses.py` now fail under them.
+
+The same reader traced the client's retries, the answer signatures, the selection of checking nodes, the abort for lost pieces, the union of outages, `node/rpc.py`, the memory budget's lock order, the export without a copy,
+the batched reads and the rules for sampled logs, and found no fault. Every fetched blob is still hashed. `resize_frames` ran under ASan and UBSan on all 85,683 shapes with sides up to 13 and 0 to 2 frames.
+
+Of the [case scripts' copies](case-scripts.md), two could not show their bug, and were rewritten. In `etcd_damage.py`, 50 concurrent writes shared one Raft entry, so the log stayed too short for a transfer of the database.
+In `slow_checkpoints_block_reconcile.py`, the administrator's log was too small to need an upload permit. Three copies follow a change of the product and are not as strict:
+`lerobot_unfinished_session.py` needs `--assume`, `follow_exits_without_checks.py` accepts exit 0 with "Not checked", and `key_rotations_block_reissue.py` rotates 1,700 times instead of 4,000.
