@@ -4,9 +4,9 @@ The reports on 0.3.0 and 0.4.0 came with scripts, which are not in this reposito
 
 ## Release 0.5.0
 
-Each script ran in its own network namespace, up to 25 at once on about six cores. **The last run of 169 of 174 scripts exited 0:** all 18 of the reports on 0.4.0, and 151 of the 156 on 0.3.0.
-Three of the 151 [have another final check](#copies-with-another-final-check), and five [did not run](#scripts-that-did-not-run). Most passed once, so the races named under 0.4.0 prove little.
-The campaigns, the dashboard's steps and the variants that options select did not run, and no copy ran on the release that had its bug.
+Each script ran in its own network namespace, up to 25 at once on about six cores. **The last run of 170 of 174 scripts exited 0:** all 18 of the reports on 0.4.0, and 152 of the 156 on 0.3.0.
+Three of the 152 [have another final check](#copies-with-another-final-check), and four [did not run](#scripts-that-did-not-run). Most passed once, so the races named under 0.4.0 prove little.
+`etcd_older_version` ran for the first time, with etcd 3.5.30 and 3.4.23. The campaigns, the dashboard's steps and the variants that options select did not run, and no copy ran on the release that had its bug.
 
 ### Bugs that returned
 
@@ -51,7 +51,6 @@ That of `snapshot_start_forks_chain` exits 2: three of six sites resume no pool,
 | `reconcile_never_finishes` | No round opens while its only site is away, so the 8,000 rounds never ran. | `test_recovery_that_is_killed_among_many_lost_rounds_completes_them`, which also passed once with 8,000 rounds, in 98 s on D |
 | `late_write_corrupts_next_upload` | Its library and its waits need the files of `working-v1`. It was not ported. | `test_late_write_does_not_reach_the_next_upload` |
 | `restore_with_36_sites`, which had no bug | It counts the holders of checkpoints. | `test_restore_from_before_a_snapshot_entry_takes_the_headers_from_the_sites`, with one site |
-| `etcd_older_version` | It needs etcd 3.5. | Not checked |
 
 ### Failures under load
 

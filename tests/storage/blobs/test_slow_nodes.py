@@ -2,6 +2,7 @@ import asyncio
 import socket
 import threading
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -27,17 +28,28 @@ def disable_request_timeout(monkeypatch):
 
 @contextmanager
 def hang_disks(cluster, nodes, method_names=DISK_METHODS):
-    is_released = threading.Event()
+    """The exit waits for the released calls, which would otherwise write while the fixture deletes the directory."""
+    is_released, call_ends = threading.Event(), []
+
+    def call_after_release(method, *arguments, **options):
+        call_ends.append(has_ended := threading.Event())
+        try:
+            is_released.wait()
+            return method(*arguments, **options)
+        finally:
+            has_ended.set()
+
     with pytest.MonkeyPatch.context() as patch:
         for directory in (cluster.stores[node].directory for node in nodes):
             for name in method_names:
                 owner = directory if hasattr(directory, name) else directory.space
-                method = getattr(owner, name)
-                patch.setattr(owner, name, lambda *a, method=method, **k: is_released.wait() and method(*a, **k))
+                patch.setattr(owner, name, partial(call_after_release, getattr(owner, name)))
         try:
             yield
         finally:
             is_released.set()
+            for has_ended in call_ends:
+                has_ended.wait()
 
 
 @pytest.mark.parametrize(
