@@ -56,6 +56,34 @@ So the rotation is tried first, and a change of the action options discards the 
 So a mirror and a low contrast cost nothing any more. A moved camera stays about 0.1 above the pool's view, which misses the target of 0.5 in some cases. We suspect the part of the image that it no longer sees.
 Real daemons, after 20 rounds of three sites that scored 0.47: the mirrored site went from 2.03 to 0.38, and the moved one from 0.92 to 0.52, and to 0.49 two rounds later. Their first delta was 16 s later, with five sites on two cores.
 
+## The border of a moved view
+
+The first version repeated the border where the warp leaves the frame. We suspected the lost pixels, but a linear map that was fitted to the true features reached the pool's own ratio, so the information was there.
+Each cell is the mean of 6 sites on the tuning seeds 1, 3 and 5. The second number scores the predicted change against the features of the unmoved frames, which no adapter can influence.
+
+| Adapter | Seed 1 | Seed 3 | Seed 5 |
+|---|---|---|---|
+| The pool's own view | 0.45 | 0.22 | 0.39 |
+| A repeated border | 0.58 / 0.77 | 0.32 / 0.31 | 0.49 / 0.57 |
+| Its fit, then least squares for the features of the seen pixels, with the public frames' covariance as the prior | 0.50 / 0.78 | 0.32 / 0.35 | 0.47 / 0.61 |
+| Its fit, applied to frames of 48 x 64 | 0.56 / 0.82 | 0.31 / 0.30 | 0.49 / 0.60 |
+| Its fit, with the weight 0 outside the frame | 0.52 / 0.67 | 0.28 / 0.29 | 0.44 / 0.52 |
+| **Fitted with that weight** | 0.50 / 0.66 | 0.28 / 0.29 | 0.44 / 0.55 |
+| That, with 20 times the prior, which would resist a needed contrast | 0.50 / 0.64 | 0.28 / 0.28 | 0.44 / 0.53 |
+| That, with bicubic taps | 0.51 / 0.71 | | 0.45 / 0.57 |
+
+The least squares lowered the ratio only by smoothing its target. Four further pools, with four sites each, guided nothing:
+
+| Seed | The pool's view | Moved, before | Moved, now | Moved by -10° and 3 pixels on both axes | Mirrored |
+|---|---|---|---|---|---|
+| 11 | 0.40 | 0.52, 0.58, 0.46, 0.47 | 0.47, 0.51, 0.43, 0.43 | 0.46, 0.53, 0.44, 0.43 | 0.38 to 0.46 |
+| 12 | 0.48 | 0.58, 0.56, none, 0.59 | 0.57, 0.53, none, 0.59 | 0.52, 0.53, none, 0.58 | 0.46 to 0.47 |
+| 13 | 0.38 | 0.52, 0.47, 0.48, 0.57 | 0.44, 0.40, 0.43, 0.50 | 0.49, 0.39, 0.41, none | 0.36 to 0.45 |
+| 14 | 0.34 | 0.42, 0.46, 0.41, none | 0.38, 0.43, 0.37, none | 0.36, 0.41, 0.35, none | 0.32 to 0.34, and one none |
+
+So 10 of 16 moved sites are at or below 0.5, where 7 were. No site with the pool's view adopted an adapter. "None" stays near 1: in the two cases that we examined, no adapter brought one of the two episodes below 1.
+The benchmark's seed 21 gave 0.47 for the pool's view, 0.45 to 0.46 mirrored and 0.53 to 0.56 moved, with gate weights of 1.00. **The target is still missed** wherever the pool's own view is near it.
+
 ## What remains
 
 - Every view is a transform of one camera's recordings. A real remounting adds parallax.

@@ -103,5 +103,7 @@ The bags are short test files without commands, so a sensor topic served as the 
 `tests/logs/test_fault_properties.py` damages recordings of each format with 20 seeds. Against the readers of 0.4.0, it fails 7 of 20 seeds for single videos, 10 for shared videos, 16 for interrupted HDF5 files and 13 for delayed bags. It now passes, as did 80 to 200 seeds of each.
 
 **The readers did not get shorter.** The format readers (`ros/`, `lerobot*`, `hdf5*`, `steps`, `tabular`, `images`, `reader`, `assumptions`) had 3,981 lines, and have 4,330.
+At the release they have 4,684, with the object store and the partial scans. The whole package went from 7,897 to about 10,090, of which the listing, the batches and the store are 927.
+Each heuristic of that list is gone, and `_match_rows` has half its lines. A search for duplicates and unused names found two functions.
 The deleted heuristics were fewer lines than capture times (about 370), the assumptions with their report (95), the checks of HDF5 rows and column names, and the VFS.
 Calling all video without sequence numbers ambiguous would delete about 290 more, the packet parsers. It would also make every ordinary ROS 2 video topic need an assumption, and check less once that is accepted.

@@ -42,4 +42,16 @@ An export holds the stem exactly, and the forward weights. Three things differ i
 - **The master weights' remainders** are lost. They are drawn at random, as in a widening.
 - **The check that simulated sites improve the genesis** is skipped, since a trained model need not gain from a few public episodes.
 
-A site's export is refused: it has that site's columns, and its mean frame would become public. With 13 real episodes, `pool init` took 15 s from an export and 23 s without one, on differently loaded cores. Widened to the size of `full`, it took 208 CPU-seconds. A growth at that size was not timed to its end.
+A site's export is refused: it has that site's columns, and its mean frame would become public. With 13 real episodes, `pool init` took 15 s from an export and 23 s without one, on differently loaded cores. Widened to the size of `full`, it took 208 CPU-seconds.
+
+## A growth to the size of `full`
+
+The first attempt was stopped after minutes without output. No deadline had expired: the calibration trains 8 deltas of 20 million weights, as `pool init` does, and without a terminal its bar appeared only at the end.
+Each long stage now prints a line every 10 s, and a slow calibration reports its steps. Fewer deltas were not tried, since the gates' percentiles already rest on 8.
+
+| Pool, one run each | Wall time | CPU time |
+|---|---|---|
+| Synthetic, without sites, on two shared cores | 156 s | 221 s |
+| Real logs, on two cores at idle priority, beside the node and three sites that ran rounds without a pause | 362 s | 196 s |
+
+In the second, the first grown round accepted all three deltas and published.
