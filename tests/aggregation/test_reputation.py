@@ -27,6 +27,7 @@ from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import Federation
 from tests.administration.synthetic_reports import build_report, build_verdict
 from tests.known_issues.pools import create_definition, create_site
+from tests.known_issues.preconditions import check_precondition
 
 LIMITS = GateConfig(clip_norm=1000, review=ReviewPolicy())
 EFFECT = 400
@@ -200,9 +201,18 @@ def test_group_has_tighter_limits_than_one_site(attack, group_size, is_penalized
     assert all(penalties.get(site, 0) <= LIMITS.review.free_penalty for site in HONEST)
 
 
-def test_two_unusual_sites_of_eight_are_no_group():
-    review = review_round(GROUP_ATTACKS["agreement"], LEARNING_DELTA, sites=HONEST[:6] + HOSTILE[:2])
+def test_small_round_has_no_limits_for_a_group():
+    """Three copies and two honest deltas would be the better half of ten, and the other five a group."""
+    review = review_round(GROUP_ATTACKS["reversal"], LEARNING_DELTA, sites=HONEST[:6] + HOSTILE[:4])
     assert review.history.penalties == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coalition and the best honest deltas are a majority")
+def test_copies_among_the_highest_agreements_cause_no_penalty_for_the_lowest():
+    """These thousandths were recorded in a tiny pool, in which six sites submitted one delta."""
+    honest = [-158, -93, -90, -47, -37, -19, -2, 17, 71, 73, 90, 98, 124, 129]
+    agreements = [value * Q16_ONE // 1000 for value in (*honest, *[73] * 6)]
+    assert not any(_rate_group_progress(agreements, [-Q16_ONE // 5] * 20, range(20)))
 
 
 def test_group_earns_no_penalty_if_the_others_do_not_agree():
@@ -230,3 +240,12 @@ def test_coalition_at_the_median_overshoot_does_not_narrow_the_margin_of_the_oth
     energy, effects = 16 * EFFECT, [EFFECT] * len(cosines)
     overshoots = [round(2 * cosine * (energy * EFFECT) ** 0.5) for cosine in cosines]
     assert not any(_rate_group_overshoot(overshoots, effects, range(len(cosines)), energy))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limits for a group apply to every delta beyond them")
+def test_coalition_causes_no_penalty_for_an_unusual_honest_site():
+    verdicts = {site: build_delta(site, **LEARNING_DELTA) for site in HONEST[1:]}
+    verdicts[HONEST[0]] = build_delta(HONEST[0], common=0.35, previous=0.02)
+    check_precondition(review_verdicts(verdicts).history.penalties == {}, "the unusual site has a penalty by itself")
+    verdicts |= {site: build_delta(site, **GROUP_ATTACKS["reversal"]) for site in HOSTILE}
+    assert review_verdicts(verdicts).history.penalties.get(HONEST[0], 0) <= LIMITS.review.free_penalty

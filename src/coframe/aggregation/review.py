@@ -43,6 +43,7 @@ from coframe.protocol.rounds import Verdict
 MIN_COMPARED_COUNT = 3
 MAX_COMPARED_COUNT = 512  # Organizations. The median of this many cosines has an error far below each margin.
 MIN_WEIGHTED_COUNT = 8  # The medians of fewer deltas vary too much to lower a weight.
+MIN_GROUP_TEST_COUNT = 16  # In a smaller round, a coalition and a few honest deltas often look like the majority.
 # Q16. A site with little data has a low agreement, so this margin is added before two are divided.
 AGREEMENT_MARGIN = Q16_ONE * 5 // 32
 MIN_MEDIAN_AGREEMENT = Q16_ONE // 8
@@ -57,7 +58,7 @@ DEFICIT_SLOPE, MAX_DEFICIT_PENALTY = 48, 4 * Q16_ONE
 # Q16. The median cosine with the previous update, and the median agreement, of a pool that has not converged.
 MIN_LEARNING_PROGRESS, MIN_LEARNING_AGREEMENT = Q16_ONE * 3 // 32, Q16_ONE // 64
 GROUP_AGREEMENT_MARGIN, GROUP_REVERSAL_MARGIN, GROUP_OVERSHOOT_MARGIN = Q16_ONE // 32, Q16_ONE // 16, Q16_ONE // 4
-MAX_SHORTFALL, MAX_MEAN_SHORTFALL, MIN_TOTAL_SHORTFALL = 2 * Q16_ONE, Q16_ONE // 4, 3 * Q16_ONE  # In margins.
+MAX_SHORTFALL, MAX_MEAN_SHORTFALL = 2 * Q16_ONE, Q16_ONE // 4  # In margins.
 GROUP_SLOPE, MAX_GROUP_PENALTY = 8, 2 * Q16_ONE
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
 
@@ -175,14 +176,14 @@ def _rate_deficits(gains: Sequence[int], effects: Sequence[int], references: Seq
 def _rate_shortfalls(values: Sequence[int], references: Sequence[int], min_margin: int) -> list[int]:
     """Return the Q16 penalty for a value far below the median, if the round's mean shortfall shows a large group.
 
-    The mean omits the largest shortfall, and two unusual sites stay below the minimum total in a pool of any size.
+    The mean omits the largest shortfall, which one unusual site can have.
     """
     median = statistics.median_high(sample := [values[index] for index in references])
     spread = _compute_spread([value for value in sample if value >= median], median)
     margin = max(min_margin, median // 4, 2 * spread)
     shortfalls = [min(max(median - margin - value, 0) * Q16_ONE // margin, MAX_SHORTFALL) for value in values]
     total = sum(sorted(shortfalls[index] for index in references)[:-1])
-    excess = max(total - max(len(references) * MAX_MEAN_SHORTFALL, MIN_TOTAL_SHORTFALL), 0) // len(references)
+    excess = max(total // len(references) - MAX_MEAN_SHORTFALL, 0)
     return [min(GROUP_SLOPE * shortfall * excess >> 16, MAX_GROUP_PENALTY) for shortfall in shortfalls]
 
 
@@ -263,7 +264,7 @@ def penalize_sites(
             _rate_deficits([measured.gain or 0 for measured in measurements], effects, references),
         ]
         # Honest deltas share the large effect of a first update very unequally.
-        if metrics.previous_sketch and len(references) >= MIN_WEIGHTED_COUNT:
+        if metrics.previous_sketch and len(references) >= MIN_GROUP_TEST_COUNT:
             ratings.append(_rate_group_progress(agreements, reversals, references))
             ratings.append(_rate_group_overshoot(overshoots, effects, references, metrics.update_effect.energy))
         minimums = map(max, *ratings)
