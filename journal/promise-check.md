@@ -101,8 +101,10 @@ No run forked the chain, published a wrong revision, lost a delta to a minority'
 | 3 | `rosters`; `members` and `mistakes` | `482525fb`; `7abf1530` | | Passed |
 | 3 | `momentum` | `482525fb` | 18 | No violation until a 600 s limit ended it |
 | 1 to 7 | The suite | `8d30619c` | | 5 of 7 passed. The other two had wrong steps, see below. |
+| 3 | `rosters`; `full-preset-faults.toml` | `5738cab8` | 9; 3 | Passed |
+| 1 to 7 | The suite, with the corrected steps | `e8518130` | | 7 of 7 passed, in 501 s on the 5 cores |
 
-All 32 mutations were reported. Not run: the `full` preset, a schedule with an interval, and a power loss.
+All 32 mutations were reported. Not run: a schedule with an interval, and a power loss. The failover times in the manual are from `cb9769ab`.
 
 | | Fault | Effect | Outcome |
 |---|---|---|---|
