@@ -222,3 +222,98 @@ The nodes are not saturated, and most gaps come from random arrivals.
 - A slow link on etcd's leader delays all metadata requests until the leadership has moved, for up to 9 s.
 - While three of seven nodes become slow, an upload can take 13 s.
 - A node whose processes twice stall for 2 s counts as flapping, and gets no work for 30 s.
+
+## Learning, detection and deltas
+
+These were in the manual until release 0.5.0, and were not measured again. [The refusal rates](audit-detection.md) and [what a delta discloses](privacy-measurements.md) have their own entries.
+
+### Honest sites
+
+On release 0.3.0, 20 sites had 1,024 to 16,384 transitions, 6 of them in their own rotated or reflected frame. Each cell is one seed's ratios on 32 unseen warehouses, and its planning.
+
+| Revision | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 0 | 0.547 / 0.459, 91% / 66% | 0.543 / 0.451, 91% / 63% | 0.545 / 0.456, 92% / 61% |
+| 22 | 0.361 / 0.329, 97% / 77% | 0.357 / 0.329, 96% / 76% | 0.368 / 0.340, 97% / 76% |
+| 32 | 0.352 / 0.324, 97% / 75% | 0.346 / 0.321, 96% / 75% | 0.359 / 0.334, 96% / 75% |
+| 150 | 0.332 / 0.310, 96% / 79% | 0.327 / 0.308, 96% / 74% | 0.336 / 0.319, 96% / 76% |
+
+No delta was refused, and no round skipped or reverted.
+
+`full` goes from 0.629 / 0.513 to 0.365 / 0.349 in 5 rounds of 4 sites, on one seed.
+
+### Rounding
+
+A `full` update has 5.5 to 5.8 MB. A pool created for 100 sites or more has a `recipe.rounding_step` of 4 in place of 2.5, which cuts a payload from 5.8 to 4.5 MB.
+One round of 64 sites then kept 99% to 101% of its improvement (three round seeds). A step of 5 biases the deltas, and kept 95% at 5 steps.
+
+### Real logs
+
+Six episodes of a Unitree G1: two are public, three sites hold one each, and one is held out. Each cell has four seeds, and gives the
+held-out 1-step ratio after 90 rounds. Ridge regression has all sites' data, and the penalty that suits the held-out episode.
+
+| Split | Release 0.4.0 | Ridge |
+|---|---|---|
+| 1 | 0.540, 0.544, 0.529, 0.459 | 0.587 |
+| 2 | 0.656, 0.396, 0.554, 0.371 | 0.665 |
+| 3 | 0.352, 0.612, 0.430, 0.431 | 0.586 |
+
+**Such trial pools can get worse unnoticed.** Each site overfits its one episode, far below the [default minimum](../docs/privacy.md), and one withheld episode shows only
+large regressions. With 30 episodes a site (10,000 transitions), split 2 ends at 0.125 to 0.134 after 40 rounds, within 0.01 of its lowest.
+
+If a fourth site trains on the public validation set for five rounds, that pool averages 0.131, and split 1 keeps 91%, 99% and **79%** of its improvement after 45 rounds.
+
+### Detection
+
+Each number is the refusals in 300 challenges of one forged run, with 500 steps of `small` or 40 of `full`, for the variant that was refused least often.
+The checks are evaluated in the clear, and the real verifier repeats a sample. All but the last row were measured on release 0.3.0, and [the journal](audit-detection.md) has every variant.
+
+| Forgery | `small` | `full` |
+|---|---|---|
+| The whole delta: replaced, steered, a jump in one step, or wrong starting weights | 300 | 300 |
+| The delta × 0.9, or + 10% noise | 253 | 299 |
+| 2% of the weights, every gradient chosen | 289 | 293 |
+| 2% of the weights negated, with few false gradients | 131 | 147 |
+| The same, with the fewest, and a valid step with large gradients as a decoy | 11 | |
+| One example row in 2% of the steps, or all rows in one step | 299 | 300 |
+| One tensor in one step × 16 | 299 | 300 |
+| The same, with decoys in the next 16 steps | 20 | |
+| One tensor in one step, negated or + 2⁻¹⁰ | 13 | 163 |
+| Copied steps, stale weights, random gradients or an omitted loss term, in 25% of the steps | 300 | 298 |
+| A matmul's output halved in 25% of the steps | 299 | 37 |
+| 2% of the units of one hidden layer, in every step | 133 | 131 |
+| One false hidden unit or mixture entry, in every step | 72 | 3 |
+| One cell of each strip of one matmul, within the range limits | 61 | 1 |
+| 16 false biases | | 0 |
+
+![Refusals against the share of forged steps](../docs/images/audit-detection.png)
+
+That release's verifier refused 0 of 10,000 honest audits of `small`, and 0 of 100 of `full`.
+
+### Frames in a delta
+
+Three decoders propose frames. *Units* inverts the weight change of single units, *autoencoder* encodes and decodes public frames repeatedly with the
+trained weights, and *histories* searches for the transitions that best explain the audit's gradients. A proposal matches a frame if their centered pixels
+correlate above 0.9. Realistic images also match unused episodes, so only an excess of training matches is a leak. Each cell is
+training / unused matches in synthetic warehouses over three seeds, and is bold above two standard errors. A paired row trains on both
+halves of a site's episodes in turn, which is more sensitive.
+
+| Model and transitions a site | Deltas | Units | Autoencoder | Histories |
+|---|---|---|---|---|
+| `full`, 32,000, one base revision | 6 | 0 / 0 | 154 / 117 | 1,834 / 1,836 |
+| `small`, 32,000 | 48 | 0 / 0 | 972 / 963 | 13,887 / 14,023 |
+| `small`, 128,000, paired | 96 | | 1,827 / 1,833 | |
+| `small`, 32,000, paired | 96 | 0 / 0 | **548 / 506** | |
+| `small`, 128, paired | 96 | 0 / 0 | **497 / 0** | |
+
+At the default minimum the matches show no excess, but the proposals' mean correlation is still 0.0002 higher with training frames. The minimum
+dilutes memorization: a round learns as much about the 32,000 transitions that it draws, and its floor plan shows equally well. `full` was not measured at 128,000.
+On real logs of a Unitree G1 no proposal matches. They are measurably closer to the training frames at 1,300 transitions, and not at 27,700.
+
+### Floor plans and membership
+
+Ridge regression on the `small` deltas of 600 simulated warehouses predicts which pixels of another warehouse hold a shelf. The median area under
+the ROC curve (AUC) is 0.74 without a delta and **1.00 with one**. It is 0.92, 0.85 and 0.77 with the mean of 4, 10 and 100 deltas.
+
+A delta also lowers the error on its training episodes more than on others of the same warehouse. On five sites, that test has an AUC of at least 0.995 with
+1,024 transitions, 0.66 to 0.75 with 8,192, and 0.54 to 0.56 with 32,000.

@@ -36,7 +36,25 @@ The overshoot is divided by the root of the delta's own effect. The coalition's 
 | What failed | Fix |
 |---|---|
 | A coalition at the median narrowed the overshoot's margin, and seven honest sites got a penalty. Replayed on recorded rounds, that worked in 41 of 390. | The margin is at least a cosine of 1/10: 4 of 390. |
-| Ten honest tiny sites formed two camps, and five fell to a third of a weight. An existing test found it. | Agreement and reversal need a median agreement of 1/64, and a pool below 12 sites a larger mean. |
+| Ten honest tiny sites formed two camps, and five fell to a third of a weight. An existing test found it. | Agreement and reversal need a median agreement of 1/64. |
 | Six honest sites with one camera angle came close to the limit as the pool converged. | Agreement and reversal need a median cosine of 3/32 with the previous update. |
+| In a nearly converged tiny pool of ten, three copies and two honest deltas formed the better half. The other five were penalized, and one model ended worse than its genesis. | The rule needs 16 organizations. |
 
 With these, none of 549 recorded honest rounds earns a penalty: 241 of `small`, with unusual sites and groups, and 308 of tiny pools.
+
+## Results
+
+Seeds 25, 26 and 27 were first run after the rule and the attacks were fixed. [The manual](../docs/learning.md#coalitions) has the table.
+**The goal of 85% is missed on one seed:** the strongest setting of seed 22 left 81%, 93% and 95%. On seed 25 it never earned a penalty. The attack of the problem above, now a known one, leaves 92%, 95% and 96%, against a goal of 95%.
+With 30 of 100 sites both goals hold, but the attacks were not tuned at that size. The author of the rule adapted them.
+
+On seed 25 we then added the two rules for the gain's margin that we had not adopted. With the margin only in the steady weight, the attack earned a penalty and left 94%; with the shrinking margin it left 88%.
+The first is the next thing to measure, with its fills' cost on nodes.
+
+## What remains
+
+**A coalition can use the rule against honest sites.** Under attack, a few honest sites far from the median got its penalty too; the lowest mean weight was 0.67. In tiny pools of 14 widely differing sites and 6 copies, the copies took the median
+in 7 of 16 runs, and four to nine honest sites were penalized. A further margin, 2/3 of the range from the 40th to the 90th percentile, spared two or three sites in two rounds, and we dropped it. With it, the 16 runs kept 98% of their summed improvement without the rule.
+Six low honest values beside a tight majority look exactly like a coalition. Both cases have an expected-failure test.
+
+Real logs, `full`, and attacks that start after round 16 were not run.

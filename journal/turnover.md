@@ -35,3 +35,30 @@ three sites left after round 3 and three joined in round 5. The error followed t
 A faster fade would limit that, but leave less of the pool's drift to hide the plan. We changed neither, and both now have an expected-failure test.
 
 Not tried: each site could reweight its own examples by a secret smooth function of the state, and draw a new one at each event. That costs no site its weight, and its mixtures would not span whole plans. It changes the sampling that the memorization figures rest on.
+
+## Pools without turnover
+
+Seeds 61 to 63, 20 sites, 5% absent, 96 rounds, default rules. The control has neither centering nor steady shares.
+
+| Method | Members, of 20 | Other warehouses | The control |
+|---|---|---|---|
+| The first layer | 0, 0, 0 | 0.7% to 1.7% | 14, 18, 13 |
+| The eight earlier methods | 0, 0, 0 | 1.3% to 3.7% | 18, 18, 17 |
+| Known shares, and the drift of the shares, in eight of the first 24 revisions | 0, 2, 0 | 0% to 1.7% | |
+
+The two matches are of sites whose shares did not vary. The six sites whose shares did, four of them by missing round 1, had AUCs of 0.63 to 0.91.
+
+**The scene rule** removes one direction of the light, the exposure. So we varied the white balance by episode, and searched in that color (`second_scene.py --color-change`, 12 revisions).
+With red and blue gains from 50% (seed 53, one shadow pool) and from 30% (seed 64, three), the true directions scored 1.6 to 3.5 and 2.4 to 4.7, and the search recovered 0 of 10 plans.
+So a trace remains, below what an unremoved exposure had (5.2 to 11.6). A second scene of 5% scored −0.4 to 1.9 on seed 65, with 0 of 10.
+
+## The learning at 5 steps
+
+On equal inputs, seeds 61 to 63 keep 99.7%, 99.3% and 99.1% of the control's 1-step improvement, and 94.5%, 93.1% and 95.4% at 5 steps. **The goal of 98% is missed there.**
+
+| Attempt | Result | Verdict |
+|---|---|---|
+| Half the weight decay, seed 62 | 0.304 / 0.326, against 0.306 / 0.324 for its own control: 101% / 98% | The ratio rises mostly because the control gets worse at 5 steps, from 0.319. The centered model had 0.317 / 0.328. Not adopted. |
+| The predictor's last layer × 1.1, in the last revision | Seed 62 goes from 0.317 / 0.328 to 0.299 / 0.305, and its control from 0.314 / 0.319 to 0.299 / 0.298. The other seeds gain about as much. | Both models predict steps that are too short, which costs three times what the rules do. The gap stays. |
+
+Correcting that length in the outer step would help every pool, and move every calibrated limit. It was not built.
