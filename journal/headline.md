@@ -57,11 +57,12 @@ One machine reproduced it (`overhead_s` 8.4 against 2.7), and so did the determi
 
 | Cause | Change |
 |---|---|
-| The resumed core worker saw that its API workers had been silent, before it read their reports | It skips the check after its own pause. |
+| The resumed core worker saw that its API workers had been silent, before it read their reports | It counts silence from its own resumption. Skipping one check passed the simulator, but a real pool on busy cores still closed 5 s late. |
 | After a pause of under 20 s, answered pings made the node "slow" instead of cut off. It was then available and stalled, which moves the deadline. | Once a node has had no contact for 5 s, only a read restores it. |
 | Requests from before the pause waited for the etcd member, and their worker reported a stall | It reports none once its sites have left. |
 
-The close is now within 0.1 s of the deadline in the simulator (`tests/deterministic/test_returning_region.py`). It was not repeated on separate machines.
+The close is now within 0.1 s of the deadline in the simulator (`tests/deterministic/test_returning_region.py`). A real pool on one machine then had an `overhead_s` of 1.3, in one round.
+It was not repeated on separate machines.
 
 ### The first run
 

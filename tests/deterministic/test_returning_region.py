@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.concurrency.timing import STAGGER_S
+from coframe.node.transfers import CORE_WORKER_INDEX, ReportSender
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.metadata import SimulatedEtcd
 from tests.deterministic.scenario import Behavior, Fault, Scenario
@@ -17,6 +18,7 @@ REGIONS, PAUSED_NODES = tuple("aabbc"), (0, 1)
 SITE_COUNT = 6
 DEADLINE_S = 30
 RESUMED_AT_S = DEADLINE_S - 1.2
+API_DELAY_S = 0.6  # On busy cores, the API workers' first reports follow the core worker's first checks.
 CATCH_UP_S = 14  # The resumed etcd members serve only after this long.
 
 
@@ -36,6 +38,13 @@ def run_paused_round(monkeypatch, pause_s: float) -> tuple[float, int]:
         return is_serving(etcd, node_index) and not is_behind
 
     world.observers.append(delay_members)
+    send_report = ReportSender.send_report
+
+    def send_after_delay(sender, report, node_indices) -> None:
+        is_delayed = asyncio.get_running_loop().time() < serving_at - CATCH_UP_S + API_DELAY_S
+        if not is_delayed or report.node_index not in PAUSED_NODES or report.worker_index == CORE_WORKER_INDEX:
+            send_report(sender, report, node_indices)
+
     faults = tuple(
         Fault("freeze_node", "state_open", 0, RESUMED_AT_S - pause_s, pause_s, 0, False, index)
         for index in PAUSED_NODES
@@ -45,6 +54,7 @@ def run_paused_round(monkeypatch, pause_s: float) -> tuple[float, int]:
     scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, policy, behaviors, faults, training_s, regions=REGIONS)
     with monkeypatch.context() as patch:
         patch.setattr(SimulatedEtcd, "is_serving", is_member_serving)
+        patch.setattr(ReportSender, "send_report", send_after_delay)
         report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S, enroll_absent_site)
     assert violation is None
     times = {event.name: event.time_s for event in reversed(world.trace)}

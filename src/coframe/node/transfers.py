@@ -98,12 +98,17 @@ class UploadQueues:
 
         Its sites wait for it, although the node sends heartbeats and its other workers pass the sites' probes.
         """
+        resumed_at = -math.inf
         while True:
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             if (now := time.monotonic()) - started_at > FAILOVER_S:
-                continue  # This process was paused: the reports are unread, and the peers have counted the node's loss.
-            silences_s = {worker: now - at for (index, worker), (at, _) in self._counts.items() if index == node_index}
+                resumed_at = now  # The peers have counted this process's pause as the node's loss.
+            silences_s = {
+                worker: now - max(at, resumed_at)
+                for (index, worker), (at, _) in self._counts.items()
+                if index == node_index
+            }
             is_stalled = any(REPORT_LIFETIME_S < silence_s < SLOW_NODE_EXPIRY_S for silence_s in silences_s.values())
             lost_workers = tuple(
                 worker
