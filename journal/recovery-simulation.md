@@ -72,3 +72,11 @@ In the other, the stand-in for a backup had one region's signature, which no rea
 Of 850 schedules, one [stalled on the new check of the carryover](signed-administration.md#wrong-guesses), and none forked. After its fix, 900 others had no violation, and R lowered to n − W still forks at the fourth seed.
 
 With the real commands, three nodes and one site on real logs, on three loaded cores: the pool served 5.7 to 7.1 s after a restart of all nodes, and 4.4 to 4.7 s after a second node's restart while the third was down (three runs each).
+
+## 20,000 schedules on the release's recovery
+
+On c324af85, `python -m tests.deterministic search 20000 --profile recovery --first-seed 100000` had no fork, no silent loss and one stall. My first attempt reported no violation in 0 s: its first seed lay outside the profile,
+so it ran nothing. The search now refuses that.
+
+In the stall (seed 500107777), a restore lacked the best revision's weights and chose an earlier revision. A second restore, before any round had opened, had those weights again. The regions then took the earlier choice for a host's forgery,
+and opened no round, with a message that names `pool adopt`. Accepting it would let one host move the best revision back, since the loss of weights leaves no signed trace. It stays a known issue.
