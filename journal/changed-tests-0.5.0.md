@@ -240,3 +240,15 @@ the batched reads and the rules for sampled logs, and found no fault. Every fetc
 Of the [case scripts' copies](case-scripts.md), two could not show their bug, and were rewritten. In `etcd_damage.py`, 50 concurrent writes shared one Raft entry, so the log stayed too short for a transfer of the database.
 In `slow_checkpoints_block_reconcile.py`, the administrator's log was too small to need an upload permit. Three copies follow a change of the product and are not as strict:
 `lerobot_unfinished_session.py` needs `--assume`, `follow_exits_without_checks.py` accepts exit 0 with "Not checked", and `key_rotations_block_reissue.py` rotates 1,700 times instead of 4,000.
+
+The same reader then read the changes up to `83ab165b`, without running them. `hang_disks` in `test_slow_nodes.py` hangs the same calls, and only waits for them at its exit.
+The test that two of eight sites are no group became one of four in ten, which the new minimum of 16 organizations implies. The corrections of the [promise check](promise-check.md) hide no fault that we found, but it covers less:
+
+| Change | Finding |
+|---|---|
+| `old-disk` always runs `pool nodes --wait` | The manual requires it only after a rotation of the node's key. So the check no longer shows that an old disk rejoins without a command; `test_recovery.py` does. |
+| `heal` waits for the scrubber | Right for a second fault. Until then, a node's complete repair says nothing about corrupt pieces that nothing has read. |
+| `check_regions` exempts a pool of one region | The exemption begins with the command that shrinks the pool, and so somewhat before the switch |
+| `readers` follows a second round | The same assertions |
+| `distant-regions.toml` has 4 rounds and 7 sites | It lost the old disk of a distant region, which last passed on `1cb87024`. The suite also lost `wrong-writes`. |
+| `margins` is deleted | Only `test_margin_campaign.py` checks the stated failure margin |
