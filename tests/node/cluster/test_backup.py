@@ -117,7 +117,7 @@ async def test_stalled_backup_does_not_replace_a_newer_one(pool, tmp_path, monke
 
 
 async def test_log_of_a_backup_is_not_older_than_its_members_and_history(pool, tmp_path, monkeypatch):
-    client, send_request = pool.administrator, pool.administrator.request
+    client, send_request = pool.administrator, pool.administrator.request_signed
 
     async def stall_after_first_reply(method, target, *arguments):
         reply = await send_request(method, target, *arguments)
@@ -126,7 +126,7 @@ async def test_log_of_a_backup_is_not_older_than_its_members_and_history(pool, t
             await pool.run_round(2)
         return reply
 
-    monkeypatch.setattr(client, "request", stall_after_first_reply)
+    monkeypatch.setattr(client, "request_signed", stall_after_first_reply)
     manifest, _ = await write_backup(client, tmp_path / "backup")
     assert "d" not in [member.name for member in manifest.members]
     assert [entry.revision.number for entry in manifest.log.entries if entry.revision] == [1, 2]
