@@ -75,20 +75,52 @@ In one run, sites were told for a few seconds to avoid two nodes; we did not fin
 its last user had ended after the second of the two collections that follow a round. They now continue until the round's context is gone.
 A halving needs a fifth copy of the weights, so the node first drops the fills.
 
-With 12 sites, a standby reads the payloads. With many it imports a sum, for which the exporter can hold a copy of its sum and the export: up to 2.4 GB more. That was not measured.
+With 12 sites, a standby reads the payloads. With many it imports a sum, for which the exporter can hold a copy of its sum and the export: up to 2.4 GB more. That was not measured, and the copy is now gone.
 
 The sites of a machine share one file for each revision, which saves each 2.4 GB.
 
+## One budget for a node's jobs
+
+Evaluations, additions, fills and an export each had a limit of their own, or none. Together they could add about 5 GB to the base weights, the sum and the fills.
+
+| Change | Saves, calculated |
+|---|---|
+| All jobs of the core worker share 1.25 GiB (`concurrency/memory_budget.py`). That is one evaluation and one addition of `large`, and limits nothing with `full`. | 1.8 GB |
+| An export changes the node's own sum to the requested deltas, and the node then adds the others again. It used to copy the sum. | 1.2 GB |
+| The export is dropped after 5 s, and not at the round's end | 0.6 GB |
+| The fills are dropped before the new weights are allocated, and not only before a halving | 1.2 GB |
+
+We did not measure them apart. With 3 nodes and 4 sites on one machine, where no sum is exported, the two checking nodes peaked at 6.6 to 6.7 GB both before and after: that is a halving.
+The third peaked at 10.3 GB before and 9.6 after. The publication was slow on shared cores, so it was asked for a result too, and still computed when the round ended.
+Its other processes then held about 2.4 GB, probably the new weights, which the maintenance worker and an API worker each fetch into memory. A fetch that streams to the disk would remove that. It is not built.
+
+## 120 sites on separate machines
+
+`benchmarks/workloads/regions/large-120.toml`, once, on the nodes, links and sources of [the headline](headline.md), with a clean checker and a matching replay. With 8 steps a payload has 59 MB, and the updates had 70 and 82.
+
+| Round | Accepted | The last site's audit, s | `publish_s` | `distribution_s` | `overhead_s` | `round_s` | Between regions, GB | Nodes' memory, GB |
+|---|---|---|---|---|---|---|---|---|
+| Healthy | 120 | 20 | 8.4 | 23 | 51.9 | 276 | 13.6 | 4.8 to 5.6 |
+| Region a loses its disks at the peak | 119 | 22 | 10.8 | 27 | 59.6 | 309 | 19.2 | 7.5 and 7.2 in region b, **8.6** on the standby |
+
+The next site after the 95th percentile needed 6 to 7 s more. One honest delta of 8 steps got `validation_limit`.
+
+- **The exporters kept 8 GB, and the standby missed it.** Its peak came with the import: 6.7 GB in the core worker, and 0.4 to 0.5 in each of three API workers. The 0.6 GB of parts and the waiting payloads are outside the budget.
+- The import took 82 s from the takeover, for 18 deltas, because it shared the link of 500 Mbit/s with the uploads. It ended two minutes before the close.
+- After the loss, receipts paused for up to 8.3 s. A minute later etcd had no quorum for 5 s, while that link was saturated.
+- Before the fault, node 0 was voted slow, and its sites left it. Other tenants took 3.9 of its 8 cores then. No other node was excluded, so the earlier case on one machine remains unexplained.
+- **Repair:** the two empty nodes returned after the round, and each had its 6.4 GB within 6 minutes, beside the replay's reads. The links between regions were unlimited after the first 40 s. They peaked at 2.3 and 1.8 GB, and the other nodes at 3.9. A repair during a round was not measured.
+
 ## 400 sites, extrapolated
 
-This is calculated from the figures above and the target's links, and was not run.
+This is calculated for 500 steps from the figures above and the target's links, and was not run. The nodes' disks had no room for more than about 120 sites.
 
-| After the close | s |
-|---|---|
-| The answers for a delta that was saved at the deadline | 27 |
-| Their 11 MB, at 50 and at 3 Mbit/s | 2 to 29 |
-| Its evaluation, and the publication | 4 |
-| An update of 82 MB at 19 Mbit/s, the downlink of the 95th percentile. Five nodes need 21 s for all sites, and three 35. | 34 |
-| `overhead_s` | 67 to 94 |
+| After the close | Healthy, s | Region a lost, s |
+|---|---|---|
+| The answers for a delta that was saved at the deadline | 27 | 27 |
+| Their 11 MB, at 50 and at 3 Mbit/s | 2 to 29 | 2 to 29 |
+| The publication, as measured with 120 sites | 8 | 11 |
+| An update of 82 MB: at 19 Mbit/s, the downlink of the 95th percentile; or for region a's 133 sites over 2,000 Mbit/s | 34 | 44 |
+| `overhead_s` | 71 to 98 | 84 to 111 |
 
-Without such a late site it is about 38 s. A lone node that takes over all 400 evaluations needs 35 s on 8 cores, beside the audits. So the sites' answers and downlinks bound the overhead, and the nodes do not.
+So the goals of 75 and 90 hold only if the last site has a fast uplink, or if no site saves its delta just before the close. Our first estimate, 67 to 94, gave the publication 4 s and forgot the lost region's link.
