@@ -38,7 +38,7 @@ The overshoot is divided by the root of the delta's own effect. The coalition's 
 | A coalition at the median narrowed the overshoot's margin, and seven honest sites got a penalty. Replayed on recorded rounds, that worked in 41 of 390. | The margin is at least a cosine of 1/10: 4 of 390. |
 | Ten honest tiny sites formed two camps, and five fell to a third of a weight. An existing test found it. | Agreement and reversal need a median agreement of 1/64. |
 | Six honest sites with one camera angle came close to the limit as the pool converged. | Agreement and reversal need a median cosine of 3/32 with the previous update. |
-| In a nearly converged tiny pool of ten, three copies and two honest deltas formed the better half. The other five were penalized, and one model ended worse than its genesis. | The rule needs 16 organizations. |
+| In a nearly converged tiny pool of ten, three copies and two honest deltas formed the better half. The other five were penalized, and one model ended worse than its genesis. | The rule needs 16 organizations. Those pools lose its benefit too: fitted strips left 88% to 90% with it, and leave 71% to 74%. |
 
 With these, none of 549 recorded honest rounds earns a penalty: 241 of `small`, with unusual sites and groups, and 308 of tiny pools.
 

@@ -97,4 +97,4 @@ Such a mask must last, so it costs those sites weight, and each event gives a me
 | The known oscillation attack, 6 of 20 | 100%, 95%, 97% |
 | The adapted attack, 30 of 100, seed 21 only | 90% |
 
-`benchmarks/learning/results` still has the runs of the earlier gates.
+[Tighter limits for a group](group-limits.md) and [the leak of turnover](turnover.md) continue this entry.
