@@ -307,3 +307,13 @@ def test_rollback_gives_a_forger_no_second_challenge():
 def test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them():
     """The first restore lacks the best revision's weights and chooses an earlier one. The second has them again."""
     assert run_schedule(500107777).violation is None
+
+
+@pytest.mark.parametrize("seed", [500200492, 500212461])
+def test_chain_does_not_go_backward_after_the_last_site_is_revoked(seed):
+    assert run_schedule(seed).violation is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inherent: no earlier witness stores that appointment")
+def test_disks_from_before_the_sites_that_follow_the_last_revoked_one_start_no_second_log():
+    assert run_schedule(500212101).violation is None

@@ -256,7 +256,9 @@ class Recovery:
         is_final |= round_state.round_number > head.round_number or state.tail.epoch is None
         is_final |= head.version < FIRST_LOGGED_VERSION
         is_final |= any(item.message.revision_hash == hash_message(head) for item in updated.tail.discontinuities)
-        has_sites = any(change.witnesses.names for change in await self._log.read_witnesses(state))
+        # Sites that are all revoked by now may have made the head final. Their appointment began an era.
+        had_sites = state.tail.epoch is not None and state.tail.epoch.era > 0
+        had_sites |= any(change.witnesses.names for change in await self._log.read_witnesses(state))
         is_unlogged = state.unlogged_revision is not None and head.version < FIRST_LOGGED_VERSION
         is_unlogged &= not updated.tail.discontinuities  # The root key has abandoned what other sites hold.
         is_rewrite = changes is not None and (
@@ -265,7 +267,7 @@ class Recovery:
         updated = replace(
             updated,
             final_revision=head.number - (not is_final),
-            pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms(), has_sites),
+            pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms(), had_sites),
             witness_version=updated.sequence + 1,
             unlogged_revision=head.number if is_unlogged else None,
             rewrite_count=updated.rewrite_count + (is_rewrite and round_state != stored),
