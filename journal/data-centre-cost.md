@@ -23,7 +23,15 @@ Three nodes and 50 sites on 16 virtual CPUs of an otherwise idle machine, rounds
 | Deltas a second | 3.26, 3.12, 3.35 | 6.07, 5.41; the third run's was not recorded | Within 10% of the peak, which was not measured |
 
 To save time, the idle and the saturated pool ran at the same time on different CPUs, and Flower ran beside those of 8d30619c only. So **the last row does not compare like with like.**
-A factor of 1.8 may still be a real regression: [an earlier pair](admission.md) of simultaneous runs had equal rates, and nothing has been measured since to explain the difference.
+A factor of 1.8 may still be a real regression: [an earlier pair](admission.md) of simultaneous runs had equal rates, so we repeated it like for like, on 843d17c5: eight CPUs of the development machine, alternating, beside a constant batch job on others.
+
+| Pair | 0.5.0, deltas a second | 0.4.0 | 0.5.0, failed requests | 0.4.0 |
+|---|---|---|---|---|
+| 1 | 4.04 | 4.42 | 0.2% | 23.4% |
+| 2 | 4.55 | 5.41 | 0.1% | 12.7% |
+| 3 | 2.93 | 2.67 | 0.3% | 51.2% |
+
+The factor of 1.8 did not recur. Our rate was 0.84 to 1.10 of 0.4.0's, which fits a `small` delta's higher cost. A first series of these runs recorded no rates, through a mistake in our command.
 
 ## Why 16 busy cores cost more
 

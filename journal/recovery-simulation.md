@@ -80,3 +80,12 @@ so it ran nothing. The search now refuses that.
 
 In the stall (seed 500107777), a restore lacked the best revision's weights and chose an earlier revision. A second restore, before any round had opened, had those weights again. The regions then took the earlier choice for a host's forgery,
 and opened no round, with a message that names `pool adopt`. Accepting it would let one host move the best revision back, since the loss of weights leaves no signed trace. It stays a known issue.
+
+**A second 20,000 were not clean.** They ran from `--first-seed 200000` on the code of 843d17c5. So one clean series says little about events that occur once in 10,000 schedules. Except for the known stall, each revokes the pool's only site:
+
+| Seeds | Violation | Outcome |
+|---|---|---|
+| 500200492, 500212461 | Directly after the recovery, a reader got the revision before a final one | Fixed. A recovered head was withheld only if the pool still had sites as witnesses. It now is if the pool ever had any. |
+| 500212101 | A fork of the log, though of no revision: the entry that appointed a new site was replaced | [Inherent](recovery-limits.md#inherent), like disks from before the first sites: only the administrator witnessed that log, and answered before the new site had uploaded its own. The manual said that an online site suffices, which was wrong. It has an expected failure. |
+| 500207020 | The stall above | Open |
+| 500202592 | A returning site's promise began another recovery, which waited for the administrator | As documented for a pool without sites. The simulated administrator runs no further command. |
