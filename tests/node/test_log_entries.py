@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from coframe.client.attempt import MAX_REPLY_BYTES
 from coframe.node.api.log_routes import select_entries
 from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.recovery.chain_plan import ChainPlanner
 from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.event_records import EVENT_PREFIX, PAGE_INDEX_COUNT, build_event_record, read_event_page
 from coframe.node.recovery.finality import needs_snapshot
@@ -19,12 +20,12 @@ from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.recovery.mode import RepliesCounted
 from coframe.node.recovery.pool_log import RecoveringError
-from coframe.node.recovery.procedure import Recovery, read_awaited_witnesses
+from coframe.node.recovery.procedure import Recovery, SupersededError, read_awaited_witnesses
 from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
 from coframe.node.recovery.restore import build_restore_records, continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
 from coframe.node.settings import build_address
-from coframe.node.state.ledger import Ledger, RoundCarryover, RoundState
+from coframe.node.state.ledger import KEY_WITHDRAWAL_PREFIX, RESULT_PREFIX, Ledger, RoundCarryover, RoundState
 from coframe.node.state.membership import Membership
 from coframe.node.state.node_set import fetch_node_set, request_node_set
 from coframe.node.state.reader_records import list_reader_changes
@@ -198,6 +199,36 @@ async def test_revocation_during_a_recovery_applies_at_once_and_to_the_adopted_l
     resumed = await resume_pool(old_store)
     assert await resumed.get_member(SITE.name) == replace(SITE, public_key="4" * 64, is_revoked=True)
     assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+@pytest.mark.parametrize("is_logged", [True, False], ids=["rollback", "restart with a log of 0.5.0"])
+async def test_key_withdrawal_outlives_a_recovery(create_store, store, ledger, is_logged):
+    await Membership(ledger).put_members([SITE])
+    await run_round(ledger)
+    old_store = await create_store("old", await store.get_prefix(""))
+    await begin_recovery(old_store)
+    if is_logged:
+        await Membership(ledger).revoke_members([SITE.name])
+        await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
+    else:
+        await old_store.transact({}, {KEY_WITHDRAWAL_PREFIX + SITE.name: b"1"})
+    resumed = await resume_pool(old_store)
+    assert await resumed.is_key_withdrawn(SITE.name, 1)
+    assert await replay_log(resumed) == await resumed.log.read_logged_records()
+
+
+async def test_outdated_plan_is_superseded_before_it_uses_a_later_carryover(store, ledger, monkeypatch):
+    async def get_later_carryover(_):
+        await begin_recovery(store)
+        return RoundCarryover(1, best_revision=7)
+
+    await run_round(ledger)
+    await store.transact({}, {}, delete_prefixes=[RESULT_PREFIX])
+    await begin_recovery(store)
+    monkeypatch.setattr(ChainPlanner, "_is_stored", AsyncMock(return_value=False))
+    monkeypatch.setattr(Ledger, "get_carryover", get_later_carryover)
+    with pytest.raises(SupersededError):
+        await resume_pool(store)
 
 
 async def test_removal_of_nodes_outlives_a_rollback(create_store, store, ledger):

@@ -1,7 +1,7 @@
 """Compares the adopted log with the stored chain: what stays, which rounds are lost, and which weights remain."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
@@ -173,10 +173,13 @@ class ChainPlanner:
         self._ledger = ledger
         self._records = records
 
-    async def plan_recovery(self, logged_states: Sequence[RoundState]) -> tuple[RecoveryPlan, ChainChanges | None]:
+    async def plan_recovery(
+        self, logged_states: Sequence[RoundState], require_current: Callable[[], Awaitable[None]]
+    ) -> tuple[RecoveryPlan, ChainChanges | None]:
         """``logged_states`` are the round states in the adopted log, in order. The other logged records are installed.
 
         A backup of a release without a log has none. Its chain continues with the headers that the sites supply.
+        ``require_current`` raises if another node has advanced the recovery, and so may have changed the records.
         """
         stored, headers = await self._ledger.get_state(), await read_supplied_headers(self._metadata)
         if logged_states:
@@ -198,7 +201,7 @@ class ChainPlanner:
                 target, logged_states, added, kept_count = stored, (), [], stored.head.number + 1
             chain = [*revisions[:kept_count], *added]
             changes, missing_weights = await self._plan_changes(
-                stored, target, logged_states, chain, kept_count, len(revisions), revert_to
+                stored, target, logged_states, chain, kept_count, len(revisions), revert_to, require_current
             )
             target, revert_to = changes.state, changes.revert_to
         has_fork = any(is_unlogged_sibling(header, target.head) for header in headers)
@@ -277,6 +280,7 @@ class ChainPlanner:
         kept_revision_count: int,
         stored_revision_count: int,
         revert_to: int | None,
+        require_current: Callable[[], Awaitable[None]],
     ) -> tuple[ChainChanges, list[BlobRef]]:
         """Also return the weights that a site should supply."""
         results = [decode_message(item, RoundResult) for item in await self._list_values(RESULT_PREFIX)]
@@ -296,6 +300,7 @@ class ChainPlanner:
             state = replace(state, signatures=(stored.signatures or {}) | (target.signatures or {})).with_signatures(())
 
         carryover = await self._ledger.get_carryover()
+        await require_current()  # Otherwise the carryover or a result can name a revision beyond ``chain``.
         if carryover is None or carryover.round_number not in lost_rounds:
             report = last_result and await self._records.read_message(last_result.report, RoundReport)
             carryover = RoundCarryover.from_report(report) if report else RoundCarryover()

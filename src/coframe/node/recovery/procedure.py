@@ -76,6 +76,11 @@ class _FencedWriter:
             raise SupersededError
         self.state = written
 
+    async def require_current(self) -> None:
+        """Raise ``SupersededError`` unless the records that were read so far all belong to ``state``."""
+        if await self._log.refresh() != self.state:
+            raise SupersededError
+
     async def put_records(self, records: Mapping[str, bytes]) -> None:
         for batch in split_records(records):
             await self.commit(self.state, batch)
@@ -170,6 +175,8 @@ class Recovery:
         writer, replayed = _FencedWriter(self._log, state), await self._replay_log(state)
         stored = await self._log.read_logged_records()
         adopted = apply_held_changes(replayed.records or stored, await read_held_changes(self._runtime.metadata))
+        # A log of release 0.5.0 has no key withdrawals. One that was abandoned costs its site no offense.
+        adopted = {key: stored[key] for key in stored if key.startswith(ledger.KEY_WITHDRAWAL_PREFIX)} | adopted
         adopted[ledger.STATE_KEY] = stored[ledger.STATE_KEY]
         adopted[ledger.SETTINGS_KEY] = encode_message(await self._recover_settings(stored, adopted))
         index_puts, index_deletions = diff_member_records(stored, adopted)
@@ -181,7 +188,7 @@ class Recovery:
         if deletions:
             await writer.commit(replace(writer.state, rewrite_count=writer.state.rewrite_count + 1), {})
         await writer.delete_records([*deletions, *index_deletions])
-        plan, _ = await self._planner.plan_recovery(replayed.round_states)
+        plan, _ = await self._planner.plan_recovery(replayed.round_states, writer.require_current)
         updated = replace(writer.state.apply_event(LogInstalled(plan)), witness_version=writer.state.sequence + 1)
         await writer.commit(updated, {ledger.MEMBERSHIP_VERSION_KEY: b"%d" % updated.witness_version})
 
@@ -223,7 +230,7 @@ class Recovery:
 
     async def start_epoch(self, state: LogState, mode: Resuming) -> None:
         writer, replayed = _FencedWriter(self._log, state), await self._replay_log(state)
-        plan, changes = await self._planner.plan_recovery(replayed.round_states)
+        plan, changes = await self._planner.plan_recovery(replayed.round_states, writer.require_current)
         if (plan.head_hash, plan.weights_revision) != (mode.plan.head_hash, mode.plan.weights_revision):
             await writer.commit(state.apply_event(InputChanged()), {})  # The witnesses answered for another plan.
             return
