@@ -5,7 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.api.log_routes import find_superseding_epoch
+from coframe.node.api.log_routes import find_superseding_message
 from coframe.node.recovery.chain_plan import count_kept_results, extend_head, link_chain
 from coframe.node.recovery.inputs import HeldChange, apply_held_changes
 from coframe.node.recovery.log_state import LogState, LogTail, PendingRevision
@@ -128,7 +128,10 @@ def test_which_report_supersedes_a_serving_pool(promise, head, expected):
     report = WitnessReport(
         promise and wrap_message(EpochClaim(C, promise)), head and wrap_message(LogHead(C, *head, 0))
     )
-    assert find_superseding_epoch(report, LogState(0, Serving(EPOCH), LogTail(EPOCH, 9, A), 0, 0)) == expected
+    signed = find_superseding_message(report, LogState(0, Serving(EPOCH), LogTail(EPOCH, 9, A), 0, 0))
+    assert (signed and signed.message.epoch) == expected
+    if expected is not None:  # A promise of the current epoch, which every member has, proves nothing.
+        assert signed is (report.head if promise == EPOCH else report.promise)
 
 
 SITES = [Member("a", public_key=A), Member("b", public_key=B, is_revoked=True), Member("c", public_key=C)]

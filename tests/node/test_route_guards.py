@@ -272,8 +272,7 @@ async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
     key, clock, context = SigningKey.generate(), SimpleNamespace(now=0.0), Mock(limits=MemberLimits())
     identity = SimpleNamespace(pool_id=SigningKey.generate().public_key)
     client = SimpleNamespace(credentials=SimpleNamespace(identity=identity, key=key))
-    context.runtime.identity, context.ledger.log.require_serving = identity, AsyncMock()
-    context.ledger.log.is_adopting = False
+    context.runtime.identity = identity
     context.membership.authenticate_key = AsyncMock(return_value=Member("member", role, key.public_key))
     routes = [dataclasses.replace(route, roles=ANY_ROLE, handler=AsyncMock(return_value=True)) for route in ROUTES]
     monkeypatch.setattr(application, "ROUTES", routes)

@@ -25,6 +25,7 @@ async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
         ),
         runtime=SimpleNamespace(blobs=SimpleNamespace(get=lambda _: asyncio.sleep(0, data))),
         head_update=TaskCache(1),
+        ledger=SimpleNamespace(log=SimpleNamespace(state=SimpleNamespace(is_serving=True))),
     )
 
     async def handle_download(request):

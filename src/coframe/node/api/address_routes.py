@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Collection
 
-from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.known_addresses import read_known_urls, record_known_urls
@@ -70,4 +70,4 @@ async def check_sites_can_follow(context: ApiContext, remaining_urls: Collection
         raise RefusalError(Reason.CONFLICT, message)
 
 
-ROUTES = [Route("GET", NODE_URLS_PATH, ANY_ROLE, get_node_urls)]
+ROUTES = [Route("GET", NODE_URLS_PATH, ANY_ROLE, get_node_urls, ANY_STATE)]

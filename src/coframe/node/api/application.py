@@ -24,14 +24,13 @@ from coframe.node.api import (
     recovery_routes,
     submission_routes,
 )
-from coframe.node.api.calls import Call, Route
+from coframe.node.api.calls import Call, PoolState, Route, require_pool_state
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.refusal_pauses import create_pause_middleware, record_caller
 from coframe.node.api.releases import check_caller_release
 from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.entry_content import attribute_entries
-from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.rpc import add_release_header
 from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
@@ -143,13 +142,12 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"
                 raise RefusalError(Reason.FORBIDDEN, message)
+            states = route.states
             if member.role is Role.SITE and route.path != TRUST_PATH:  # An upload would end without a receipt.
                 context.runtime.keys.require_certified_key()
-                # The log that the nodes are reading, which a restored node cannot do earlier, may revoke the caller.
-                if not route.admits_revoked and context.ledger.log.is_adopting:
-                    raise RecoveringError
-            if route.requires_serving:
-                await context.ledger.log.require_serving()
+                if not route.admits_revoked:  # Only an administrator has to act before the nodes can read the log.
+                    states -= {PoolState.ADOPTING}
+            await require_pool_state(context.ledger.log, states)
             try:
                 reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
             except (AbsentRoundBlobError, MissingPiecesError) as error:  # A client takes either for a deleted blob.

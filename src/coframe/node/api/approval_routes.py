@@ -196,6 +196,6 @@ async def reject_proposal(call: Call, _: Member) -> None:
 
 ROUTES = [
     Route("GET", PROPOSALS_PATH, STATUS_READER_ROLES, list_proposals),
-    Route("POST", APPROVALS_PATH, ADMINISTRATOR_ROLE, approve_proposal, requires_serving=True),
-    Route("POST", "/v1/admin/rejections", ADMINISTRATOR_ROLE, reject_proposal, requires_serving=True),
+    Route("POST", APPROVALS_PATH, ADMINISTRATOR_ROLE, approve_proposal),
+    Route("POST", "/v1/admin/rejections", ADMINISTRATOR_ROLE, reject_proposal),
 ]

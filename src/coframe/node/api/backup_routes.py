@@ -20,4 +20,4 @@ async def get_backup_state(call: Call, _: Member) -> Signed[BackupState]:
     return runtime.keys.signer.sign_message(state)
 
 
-ROUTES = [Route("GET", BACKUP_STATE_PATH, STATUS_READER_ROLES, get_backup_state, requires_serving=True)]
+ROUTES = [Route("GET", BACKUP_STATE_PATH, STATUS_READER_ROLES, get_backup_state)]

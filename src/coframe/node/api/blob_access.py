@@ -26,6 +26,11 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
     """Raise ``RefusalError`` with ``FORBIDDEN`` unless ``member`` may read ``blob``. Record a read of a delta."""
     if member.role == Role.VIEWER:
         raise RefusalError(Reason.FORBIDDEN, f"{member.name!r} is a viewer, which reads no blob")
+    # During a recovery the caller may be a former member. `pool revoke` and `pool pause` read the configuration.
+    if not context.ledger.log.state.is_serving:
+        if (blob.kind, blob.round_number) == (BlobKind.RECORD, 0) and await _is_public_pool_blob(context, blob):
+            return
+        await context.ledger.log.require_serving()
     state = context.view.state
     if blob in (state.head.update, state.head.weights):
         return

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from enum import StrEnum
 from typing import TypeVar
 
 from aiohttp import web
@@ -10,6 +11,9 @@ from aiohttp import web
 from coframe.node.api.admission import MAX_CONTACT_AGE_S
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S, InterruptedTransferError, RequestBody
 from coframe.node.api.context import ApiContext
+from coframe.node.recovery.log_state import LogState
+from coframe.node.recovery.mode import AdoptingLog
+from coframe.node.recovery.pool_log import PoolLog, RecoveringError
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import decode_message, hash_bytes
@@ -88,16 +92,47 @@ class Call:
         return decode_message(await self.read_body(size_limit), message_type)
 
 
+class PoolState(StrEnum):
+    """How current the stored members are, by which a node authenticates a caller."""
+
+    SERVING = "serving"  # They are current, also while a revision is withheld.
+    RECOVERING = "recovering"  # They are those of the newest known log. A witness may hold a later one.
+    ADOPTING = "adopting"  # The nodes have yet to read that log, which restored ones can only after `pool reconcile`.
+
+    @classmethod
+    def from_log_state(cls, state: LogState) -> "PoolState":
+        if state.is_serving:
+            return cls.SERVING
+        return cls.ADOPTING if isinstance(state.mode, AdoptingLog) else cls.RECOVERING
+
+
+SERVING_STATE = frozenset({PoolState.SERVING})
+ANY_STATE = frozenset(PoolState)
+
+
+async def require_pool_state(log: PoolLog, states: frozenset[PoolState]) -> None:
+    """Raise ``RecoveringError`` unless the pool is in one of ``states``."""
+    if PoolState.from_log_state(log.state) in states:
+        return
+    # This process's copy may lag behind the end of a recovery, so only the store can justify a refusal.
+    if PoolState.from_log_state(await log.refresh()) not in states:
+        raise RecoveringError
+
+
 @dataclass(frozen=True)
 class Route:
-    """``handler`` returns a response, or a message to send as JSON."""
+    """``handler`` returns a response, or a message to send as JSON.
+
+    Outside ``SERVING_STATE`` the caller may be a former member. So only a route that a recovery needs has other
+    ``states``, and it neither serves a site's data nor makes a change that the adopted log cannot void.
+    """
 
     method: str
     path: str
     roles: frozenset[Role]
     handler: Callable[[Call, Member], Awaitable[object]]
+    states: frozenset[PoolState] = SERVING_STATE  # In any other, the request gets ``RecoveringError``.
     admits_revoked: bool = False  # The handler then decides what the last key of a revoked site may do.
-    requires_serving: bool = False  # During a recovery, the request gets ``RecoveringError``.
     unenrolled_handler: Callable[[Call], Awaitable[object]] | None = None  # For a key that no member holds.
 
 

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from coframe.node.api.blob_access import authorize_read
-from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
 from coframe.node.api.interim_replies import get_queue_timeout, wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.ledger import RoundState
@@ -142,5 +142,5 @@ ROUTES = [
     Route("GET", "/v1/next-round", ANY_ROLE, get_next_round),
     Route("GET", "/v1/revisions", ANY_ROLE, list_revisions),
     Route("GET", "/v1/results", ANY_ROLE, list_results),
-    Route("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}", ANY_ROLE, get_blob),
+    Route("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}", ANY_ROLE, get_blob, ANY_STATE),
 ]

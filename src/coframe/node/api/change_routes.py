@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import TypeVar
 
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, MAX_MESSAGE_SIZE, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_STATE, MAX_MESSAGE_SIZE, Call, Route
 from coframe.node.state.adoption import adopt_stored_state
 from coframe.node.state.change_records import authorize_writes
 from coframe.protocol.administration import (
@@ -63,6 +63,6 @@ async def adopt_state(call: Call, _: Member) -> ChangeProof:
 
 
 ROUTES = [
-    Route("GET", REQUEST_HASH_PATH, ADMINISTRATOR_ROLE, get_request_hash),
-    Route("POST", ADOPTIONS_PATH, ADMINISTRATOR_ROLE, adopt_state, requires_serving=True),
+    Route("GET", REQUEST_HASH_PATH, ADMINISTRATOR_ROLE, get_request_hash, ANY_STATE),
+    Route("POST", ADOPTIONS_PATH, ADMINISTRATOR_ROLE, adopt_state),
 ]

@@ -3,7 +3,7 @@
 from aiohttp import web
 from msgspec.structs import replace
 
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import build_reply
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
@@ -94,8 +94,10 @@ async def get_key_status_in_recovery(call: Call) -> KeyStatus:
 
 
 ROUTES = [
-    Route("PUT", TRUST_PATH, ANY_ROLE, put_chain, unenrolled_handler=put_chain_in_recovery),
-    Route("GET", KEYS_PATH, STATUS_READER_ROLES, get_key_status, unenrolled_handler=get_key_status_in_recovery),
-    Route("POST", KEY_REQUESTS_PATH, ADMINISTRATOR_ROLE, request_keys),
+    Route("PUT", TRUST_PATH, ANY_ROLE, put_chain, ANY_STATE, unenrolled_handler=put_chain_in_recovery),
+    Route(
+        "GET", KEYS_PATH, STATUS_READER_ROLES, get_key_status, ANY_STATE, unenrolled_handler=get_key_status_in_recovery
+    ),
+    Route("POST", KEY_REQUESTS_PATH, ADMINISTRATOR_ROLE, request_keys, ANY_STATE),
     Route("POST", FIRST_ROOT_PATH, ADMINISTRATOR_ROLE, sign_first_root),
 ]

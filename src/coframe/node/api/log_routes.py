@@ -2,13 +2,14 @@
 
 import secrets
 from collections.abc import Sequence
+from typing import Any
 
 import structlog
 from aiohttp import web
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
-from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import send_buffer
 from coframe.node.keys.history_checker import build_log_head
@@ -21,7 +22,6 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
-    Epoch,
     EpochClaim,
     LogEntry,
     LogSegment,
@@ -30,6 +30,7 @@ from coframe.protocol.pool_log import (
     get_acknowledged_index,
     has_promised,
 )
+from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
 
 MAX_REPORT_SIZE = 256 << 10
@@ -38,13 +39,13 @@ MIN_UPDATE_BYTES_PER_S = 10_000
 logger = structlog.get_logger()
 
 
-def find_superseding_epoch(report: WitnessReport, state: LogState) -> Epoch | None:
-    """Return the epoch in which another run of the nodes has signed something that ``state`` lacks."""
+def find_superseding_message(report: WitnessReport, state: LogState) -> Signed[Any] | None:
+    """Return the unverified promise or head by which another run of the nodes would have superseded ``state``."""
     if report.promise is not None and report.promise.message.epoch > state.mode.epoch:
-        return report.promise.message.epoch
+        return report.promise
     if report.head is not None and (head := report.head.message).epoch >= state.mode.epoch:
         has_other_entry = head.position == (state.tail.epoch, state.tail.index) and not _is_current(report, state)
-        return head.epoch if has_other_entry or state.tail.is_behind(head.position) else None
+        return report.head if has_other_entry or state.tail.is_behind(head.position) else None
     return None
 
 
@@ -64,14 +65,12 @@ def _is_ahead(report: WitnessReport, state: LogState) -> bool:
 async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
     """Return the log's state, after starting a recovery if ``report`` proves that the pool has been superseded."""
     log = context.ledger.log
-    if find_superseding_epoch(report, log.state) is None:
+    if find_superseding_message(report, log.state) is None:
         return log.state
-    while (epoch := find_superseding_epoch(report, state := await log.refresh())) is not None:
+    while (signed := find_superseding_message(report, state := await log.refresh())) is not None:
         trust_root = context.runtime.keys.trust_root
-        if report.promise is not None and report.promise.message.epoch == epoch:
-            pool_id = trust_root.verify_witness_message(report.promise, may_lack_log(state)).pool
-        elif report.head is not None:
-            pool_id = trust_root.verify_witness_message(report.head, may_lack_log(state)).pool
+        verified = trust_root.verify_witness_message(signed, may_lack_log(state))
+        pool_id, epoch = verified.pool, verified.epoch
         if pool_id != trust_root.pool_id:
             raise RefusalError(Reason.FORBIDDEN, f"the report is of pool {pool_id}, expected {trust_root.pool_id}")
         if await log.swap_state(state, state.apply_event(Restarted(secrets.token_hex(32), epoch))):
@@ -186,4 +185,4 @@ async def follow_log(context: ApiContext) -> None:
     await run_until_first(context.ledger.log.run(), forward_lost_contact())
 
 
-ROUTES = [Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, admits_revoked=True)]
+ROUTES = [Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, ANY_STATE, admits_revoked=True)]

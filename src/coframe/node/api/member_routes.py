@@ -14,7 +14,7 @@ from coframe.formats.growth import grow_config
 from coframe.formats.upgrade import check_upgrade
 from coframe.model.widening import WideningError
 from coframe.node.api.approval_routes import guard_member_writes, review_settings_change
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.change_routes import read_change
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.request_ids import apply_request_once, derive_request_id
@@ -249,16 +249,16 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
 
 UNENROLLED_KEY_HANDLERS = {JOIN_PATH: join_pool}
 ROUTES = [
-    Route("GET", "/v1/time", ANY_ROLE, get_time),
-    Route("GET", "/v1/member", ANY_ROLE, get_member),
-    Route("POST", MEMBER_KEY_PATH, ANY_ROLE, rotate_key, requires_serving=True),
-    Route("GET", MEMBERS_PATH, STATUS_READER_ROLES, list_members),
-    Route("PUT", MEMBERS_PATH, ADMINISTRATOR_ROLE, put_members, requires_serving=True),
-    Route("POST", REVOCATIONS_PATH, ADMINISTRATOR_ROLE, revoke_members),
-    Route("POST", REINSTATEMENTS_PATH, ADMINISTRATOR_ROLE, reinstate_members, requires_serving=True),
-    Route("POST", ORGANIZATIONS_PATH, ADMINISTRATOR_ROLE, assign_organizations, requires_serving=True),
-    Route("GET", SETTINGS_PATH, STATUS_READER_ROLES, get_settings),
-    Route("PUT", SETTINGS_PATH, ADMINISTRATOR_ROLE, put_settings),
+    Route("GET", "/v1/time", ANY_ROLE, get_time, ANY_STATE),
+    Route("GET", "/v1/member", ANY_ROLE, get_member, ANY_STATE),
+    Route("POST", MEMBER_KEY_PATH, ANY_ROLE, rotate_key),
+    Route("GET", MEMBERS_PATH, STATUS_READER_ROLES, list_members, ANY_STATE),
+    Route("PUT", MEMBERS_PATH, ADMINISTRATOR_ROLE, put_members),
+    Route("POST", REVOCATIONS_PATH, ADMINISTRATOR_ROLE, revoke_members, ANY_STATE),
+    Route("POST", REINSTATEMENTS_PATH, ADMINISTRATOR_ROLE, reinstate_members),
+    Route("POST", ORGANIZATIONS_PATH, ADMINISTRATOR_ROLE, assign_organizations),
+    Route("GET", SETTINGS_PATH, STATUS_READER_ROLES, get_settings, ANY_STATE),
+    Route("PUT", SETTINGS_PATH, ADMINISTRATOR_ROLE, put_settings, ANY_STATE),
     Route("PUT", "/v1/admin/config", ADMINISTRATOR_ROLE, put_config),
     Route("PUT", "/v1/admin/assets", ADMINISTRATOR_ROLE, put_assets),
 ]

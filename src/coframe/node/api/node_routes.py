@@ -5,7 +5,7 @@ from functools import partial
 
 from coframe.node.api import address_routes
 from coframe.node.api.address_routes import check_sites_can_follow, describe_pending_announcement
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.etcd.membership import check_cancellation
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
@@ -78,7 +78,7 @@ async def put_target(call: Call, _: Member) -> NodeSet:
 
 ROUTES = [
     *address_routes.ROUTES,
-    Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes),
+    Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes, ANY_STATE),
     Route("GET", NODE_STORAGE_PATH, ADMINISTRATOR_ROLE, get_node_storage),
     Route("PUT", NODES_PATH, ADMINISTRATOR_ROLE, put_target),
 ]

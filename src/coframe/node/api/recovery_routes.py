@@ -6,7 +6,7 @@ from contextlib import AbstractAsyncContextManager
 from msgspec.structs import replace
 
 from coframe.concurrency.timing import FAILOVER_S
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.log_routes import may_lack_log, require_witness
 from coframe.node.recovery.chain_plan import extend_unlogged_head, is_unlogged_sibling
@@ -216,11 +216,11 @@ async def put_discontinuity(call: Call, _: Member) -> None:
 
 
 ROUTES = [
-    Route("POST", LOG_UPLOAD_PATH, ANY_ROLE, upload_log, admits_revoked=True, unenrolled_handler=upload_log),
-    Route("POST", RECOVERY_REVISIONS_PATH, ANY_ROLE, upload_headers, admits_revoked=True),
-    Route("PUT", RECOVERY_WEIGHTS_PATH + "/{digest}", ANY_ROLE, upload_weights, admits_revoked=True),
-    Route("GET", RECOVERY_STATUS_PATH, STATUS_READER_ROLES, get_status),
-    Route("GET", DISCONTINUITIES_PATH, ANY_ROLE, list_discontinuities),
-    Route("GET", DISCONTINUITY_PATH, ADMINISTRATOR_ROLE, get_discontinuity),
-    Route("POST", DISCONTINUITY_PATH, ADMINISTRATOR_ROLE, put_discontinuity),
+    Route("POST", LOG_UPLOAD_PATH, ANY_ROLE, upload_log, ANY_STATE, admits_revoked=True, unenrolled_handler=upload_log),
+    Route("POST", RECOVERY_REVISIONS_PATH, ANY_ROLE, upload_headers, ANY_STATE, admits_revoked=True),
+    Route("PUT", RECOVERY_WEIGHTS_PATH + "/{digest}", ANY_ROLE, upload_weights, ANY_STATE, admits_revoked=True),
+    Route("GET", RECOVERY_STATUS_PATH, STATUS_READER_ROLES, get_status, ANY_STATE),
+    Route("GET", DISCONTINUITIES_PATH, ANY_ROLE, list_discontinuities, ANY_STATE),
+    Route("GET", DISCONTINUITY_PATH, ADMINISTRATOR_ROLE, get_discontinuity, ANY_STATE),
+    Route("POST", DISCONTINUITY_PATH, ADMINISTRATOR_ROLE, put_discontinuity, ANY_STATE),
 ]

@@ -5,7 +5,7 @@ import time
 from aiohttp import web
 
 from coframe.node.api.bodies import RequestBody
-from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, SITE_ROLE, Call, Route
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.rounds.ending import abort_round
 from coframe.node.transfers import AnswerProgress
@@ -136,11 +136,11 @@ async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response
 
 
 ROUTES = [
-    Route("GET", "/v1/round", ANY_ROLE, get_round),
-    Route("POST", "/v1/rounds/{round_number}/commitment", SITE_ROLE, post_commitment, requires_serving=True),
-    Route("PUT", "/v1/rounds/{round_number}/payload", SITE_ROLE, put_payload, requires_serving=True),
-    Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer, requires_serving=True),
-    Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission, requires_serving=True),
+    Route("GET", "/v1/round", ANY_ROLE, get_round, ANY_STATE),
+    Route("POST", "/v1/rounds/{round_number}/commitment", SITE_ROLE, post_commitment),
+    Route("PUT", "/v1/rounds/{round_number}/payload", SITE_ROLE, put_payload),
+    Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer),
+    Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission),
     Route("GET", "/v1/rounds/{round_number}/outcome", ANY_ROLE, get_outcome),
-    Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort, requires_serving=True),
+    Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort),
 ]

@@ -13,7 +13,7 @@ from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
-from coframe.node.api.calls import ANY_ROLE, MONITORING_ROLES, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ANY_ROLE, ANY_STATE, MONITORING_ROLES, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
@@ -71,9 +71,9 @@ class Dashboard:
         self._capacity = 0.0, True  # When the answer expires, and the answer.
         self._has_room = True  # The last known value, so that a scrape that times out does not reset an alert.
         self.signed_routes = [
-            Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity),
-            Route("GET", STATUS_PATH, MONITORING_ROLES, self._get_status),
-            Route("GET", MEMBER_STATUS_PATH, STATUS_READER_ROLES, self._list_members),
+            Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity, ANY_STATE),
+            Route("GET", STATUS_PATH, MONITORING_ROLES, self._get_status, ANY_STATE),
+            Route("GET", MEMBER_STATUS_PATH, STATUS_READER_ROLES, self._list_members, ANY_STATE),
         ]
 
     def attach(self, application: web.Application, guard: ConnectionGuard) -> None:
@@ -162,6 +162,8 @@ class Dashboard:
                 raise RefusalError(
                     Reason.FORBIDDEN, f"{request.path} needs the role {' or '.join(sorted(roles))}, but {cause}"
                 )
+            if request.path not in VIEWER_PATHS:
+                await self._context.ledger.log.require_serving()
             request[CALLER_KEY] = member
             return await handler(request)
 

@@ -20,7 +20,7 @@ from coframe.node.recovery.log_state import (
     PendingRevision,
     format_entry_key,
 )
-from coframe.node.recovery.mode import AdoptingLog, Serving
+from coframe.node.recovery.mode import Serving
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.events import Event
@@ -65,11 +65,6 @@ class PoolLog:
         if self._state is None:
             raise UnavailableError(f"the pool's metadata has no {LOG_STATE_KEY!r} record yet")
         return self._state
-
-    @property
-    def is_adopting(self) -> bool:
-        """Whether the stored members may still be older than those of the log."""
-        return self._state is not None and isinstance(self._state.mode, AdoptingLog)
 
     def _adopt_state(self, state: LogState) -> None:
         if self._state is None or state.sequence > self._state.sequence:

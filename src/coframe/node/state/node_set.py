@@ -16,7 +16,7 @@ from coframe.storage.metadata import MetadataStore
 
 NODE_SET_KEY = "nodes/set"
 NODE_REQUEST_KEY = "nodes/request"  # Logged: the node set that the newest request wrote. Empty after a restore.
-HELD_NODE_REQUEST_KEY = RECOVERY_PREFIX + "nodes"  # Replaces that of the adopted log.
+HELD_NODE_REQUEST_KEY = RECOVERY_PREFIX + "nodes"  # A restore writes it, to replace that of the adopted log.
 WORKER_GENERATION_KEY = "nodes/worker_generation"  # In decimal. Every transaction of a worker compares it.
 REPAIRED_GENERATION_KEY = "nodes/repaired_generation"  # The last worker generation whose blobs all nodes have recoded.
 # Each transaction of a single node's workers expects this variable's value under this key. The supervisor writes it
@@ -55,8 +55,8 @@ async def request_node_set(log: PoolLog, previous: NodeSet, node_set: NodeSet) -
     expected = {NODE_SET_KEY: build_node_set_records(previous).get(NODE_SET_KEY)}
     addresses = ", ".join(f"{node.host}:{node.api_port}" for node in node_set.target)
     events, puts = [Event(EventKind.NODES_CHANGED, f"set the nodes to {addresses}")], build_node_set_records(node_set)
-    puts[NODE_REQUEST_KEY if (await log.refresh()).is_serving else HELD_NODE_REQUEST_KEY] = encode_message(node_set)
-    await log.transact(expected, puts, event="nodes_changed", events=events, is_allowed_in_recovery=True)
+    puts[NODE_REQUEST_KEY] = encode_message(node_set)
+    await log.transact(expected, puts, event="nodes_changed", events=events)
 
 
 async def repeat_node_request(
