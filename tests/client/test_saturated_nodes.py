@@ -25,6 +25,7 @@ async def test_late_probe_is_a_failure_unless_all_nodes_are_saturated(monkeypatc
         return 200
 
     monkeypatch.setattr(monitor, "_fetch_status", fetch_status)
+    monkeypatch.setattr(node_monitor, "POLL_PROBE_INTERVAL_S", 0.0)
     monkeypatch.setattr(node_monitor, "SATURATION_TIMEOUT_S", 600.0)
     monkeypatch.setattr(node_monitor, "MIN_SATURATED_LATENCY_S", 0.0)
     for node_index in range(late_node_count):

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import replace
 from http import HTTPStatus
 from typing import Any
 
@@ -76,6 +77,10 @@ class ClientState:
             await session.close()
         if self.options.monitor is None:
             await self.monitor.close()
+
+    def derive_options(self, retry_timeout_s: float | None) -> ClientOptions:
+        """Return the options of a background client of the same site: it has its own connection, but this monitor."""
+        return replace(self.options, retry_timeout_s=retry_timeout_s, observer=None, monitor=self.monitor)
 
     def get_session(self, is_download: bool = False) -> aiohttp.ClientSession:
         """A session uses its connections in turn. Without the downloads it has one, so a submission stays on the API

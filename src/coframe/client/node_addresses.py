@@ -1,7 +1,6 @@
 """Learns new nodes' addresses between two rounds, so that a client survives the loss of the nodes that it knew."""
 
 import asyncio
-from dataclasses import replace
 from pathlib import Path
 
 import structlog
@@ -20,7 +19,7 @@ logger = structlog.get_logger()
 
 async def follow_node_urls(client: PoolClient, directory: Path) -> None:
     """Keep the addresses of ``client`` and of the credentials in ``directory`` current. Runs until it is cancelled."""
-    options, known_hash = replace(client.connection.options, retry_timeout_s=None, observer=None), ""
+    options, known_hash = client.connection.derive_options(retry_timeout_s=None), ""
     async with PoolClient(client.credentials, options) as poller:
 
         async def poll_node_urls() -> str:

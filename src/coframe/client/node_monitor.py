@@ -11,6 +11,7 @@ import aiohttp
 
 from coframe.client.http_session import NETWORK_ERRORS, create_session
 from coframe.client.node_distances import NodeDistances
+from coframe.concurrency.retries import RetryPolicy
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.releases import RELEASE_HEADER
 from coframe.protocol.routing import AVOID_NODES_HEADER, CHECKING_NODES_HEADER, parse_node_indices
@@ -19,10 +20,11 @@ PROBE_TARGET = "/ready"
 DISTANCE_TARGET = "/health"  # The node answers it without any I/O.
 PROBE_REUSE_S = 0.3
 PROBE_TIMEOUT_S = 10.0
-RECOVERY_PROBE_DELAY_S = 1.0
+POLL_PROBE_INTERVAL_S = 2.0  # Between the probes of a ready node on which a site has only long polls.
+RECOVERY_PROBE_POLICY = RetryPolicy(1.0, 8.0, growth_factor=1.5, jitter_fraction=0.5)
 GRACE_PERIOD_S = 0.6
 LATENCY_FACTOR = 4
-ADVICE_LIFETIME_S = 2.0
+ADVICE_LIFETIME_S = POLL_PROBE_INTERVAL_S + 1.0  # The next probe's reply renews the advice before it expires.
 # A probe that succeeded after this long shows a saturated node, for SATURATION_LIFETIME_S.
 MIN_SATURATED_LATENCY_S = GRACE_PERIOD_S
 SATURATION_LIFETIME_S = 20.0
@@ -34,16 +36,17 @@ class _NodeState:
     url: str
     avoided_until: float = -math.inf
     probe: asyncio.Task[bool] | None = None
-    probe_ended_at: float = 0.0
+    probe_ended_at: float = -math.inf
     next_probe: asyncio.TimerHandle | None = None
     is_suspected: bool = False
+    failure_count: int = 0  # Of consecutive probes.
     progress_at: float = -math.inf  # When the node last accepted bytes of an upload.
     unreachable_at: float = -math.inf  # When a probe last got no HTTP reply.
     saturated_at: float = -math.inf  # When a probe last got a late reply.
 
 
 class NodeMonitor:
-    """Clients of one pool in one event loop can share a monitor, and then share its probes and conclusions."""
+    """All clients of a site share one monitor, so a node gets at most one probe of that site at a time."""
 
     def __init__(self, identity: PoolIdentity, proxy: str | None = None, no_proxy: str = "") -> None:
         self._create_session = partial(create_session, identity, proxy, no_proxy)
@@ -52,12 +55,17 @@ class NodeMonitor:
         self._node_count = len(self._nodes)
         self.distances = NodeDistances(self._is_answering, identity.node_urls)
 
+    def get_node_urls(self) -> list[str]:
+        return [node.url for node in self._nodes[: self._node_count]]
+
     def set_node_urls(self, urls: Sequence[str]) -> None:
         """The state of a removed node stays, for the requests that are still on it."""
         self._nodes += map(_NodeState, urls[len(self._nodes) :])
         self._node_count = len(urls)
-        for node, url in zip(self._nodes, urls, strict=False):
+        for node_index, (node, url) in enumerate(zip(self._nodes, urls, strict=False)):
             node.url = url
+            if node.failure_count:  # A removed node has no background probe.
+                self.suspect_node(node_index)
         self.distances.set_node_urls(urls)
 
     async def close(self) -> None:
@@ -99,9 +107,9 @@ class NodeMonitor:
     def suspect_node(self, node_index: int) -> None:
         node = self._nodes[node_index]
         node.is_suspected = True
-        if node.next_probe is not None:
-            node.next_probe.cancel()
-        node.next_probe = asyncio.get_running_loop().call_later(RECOVERY_PROBE_DELAY_S, self._start_probe, node_index)
+        if node.next_probe is None:
+            delay_s = RECOVERY_PROBE_POLICY.compute_delay(max(1, node.failure_count))
+            node.next_probe = asyncio.get_running_loop().call_later(delay_s, self._start_probe, node_index)
 
     def has_recovered(self, node_index: int, since: float) -> bool:
         """Return whether the node is ready but was unreachable after ``since``, so that it may have rebooted."""
@@ -123,6 +131,8 @@ class NodeMonitor:
         If no node is ready, the cause is an election, the client's own link or general overload, and a failover
         would only discard the bytes that were already sent. ``extra_timeout_s`` applies only to an unanswered probe.
         """
+        if not self._needs_probe(node_index, is_poll):
+            return False
         probe = self._start_probe(node_index)
         await asyncio.wait([probe], timeout=grace_period_s)
         if probe.done() and probe.result():
@@ -148,6 +158,14 @@ class NodeMonitor:
             return False  # The probe is queued behind the transfers that the node still serves.
         self.suspect_node(node_index)
         return True
+
+    def _needs_probe(self, node_index: int, is_poll: bool) -> bool:
+        """While no node is ready, only the background probes run: their backoff lets an overloaded pool recover."""
+        if all(node.failure_count for node in self._nodes[: self._node_count]):
+            return False
+        node = self._nodes[node_index]
+        is_recently_ready = not node.is_suspected and time.monotonic() - node.probe_ended_at < POLL_PROBE_INTERVAL_S
+        return not (is_poll and is_recently_ready and not self.is_avoided(node_index))
 
     async def _wait_for_other_node(self, node_index: int, own_probe: asyncio.Task[bool]) -> int | None:
         """Return the first other node that is ready; None if none is, or if ``own_probe`` succeeds first."""
@@ -191,6 +209,10 @@ class NodeMonitor:
         elif time.monotonic() - started_at >= MIN_SATURATED_LATENCY_S:
             node.saturated_at = time.monotonic()
         node.probe_ended_at, node.is_suspected = time.monotonic(), False
+        node.failure_count = 0 if is_ready else node.failure_count + 1
+        if node.next_probe is not None:
+            node.next_probe.cancel()
+            node.next_probe = None
         if not is_ready and node_index < self._node_count:
             self.suspect_node(node_index)
         return is_ready

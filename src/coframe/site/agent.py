@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -60,15 +60,31 @@ logger = structlog.get_logger()
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
     """Watch the readers of the deltas, and for full disks, which open no round. Runs until it is cancelled."""
-    async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
+    async with PoolClient(credentials, options) as pool:
         while True:
             try:
-                pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
+                pool.connection.set_node_urls(pool.connection.monitor.get_node_urls())
                 await record_pool_capacity(pool, directory)
                 await record_readers(pool, directory)
             except (CoframeError, OSError) as error:
                 logger.debug("the pool's capacity or readers are unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+@asynccontextmanager
+async def run_pollers(site: SiteClient) -> AsyncIterator[None]:
+    """Run the daemon's background polls. Simulated sites run them too, so that they load the nodes equally."""
+    pool, directory = site.pool, site.store.directory
+    pollers = [
+        asyncio.create_task(poll_pool(pool.credentials, directory, pool.connection.derive_options(MAX_ERROR_DELAY_S))),
+        asyncio.create_task(follow_node_urls(pool, directory)),
+    ]
+    try:
+        yield
+    finally:
+        for poller in pollers:
+            poller.cancel()
+        await asyncio.wait(pollers)
 
 
 async def wait_for_transitions(site: SiteClient, logs: SiteLogs, current: Round) -> None:
@@ -221,11 +237,7 @@ class SiteAgent:
             max_submissions_per_day=settings.max_submissions_per_day,
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
-        async with SiteClient(self._directory, credentials, contributor, options) as site:
-            pollers = [
-                asyncio.create_task(poll_pool(credentials, self._directory, client_options)),
-                asyncio.create_task(follow_node_urls(site.pool, self._directory)),
-            ]
+        async with SiteClient(self._directory, credentials, contributor, options) as site, run_pollers(site):
             try:
                 if await self._connect_site(site):
                     await self._run_rounds(site, contributor)
@@ -243,10 +255,6 @@ class SiteAgent:
                     logger.warning("the pool refuses the site's key", path=str(path))
                 await self._wait_after_error(error)
                 await site.witness.supply_lock.acquire()  # A revoked site's upload to a recovery may outlast the delay.
-            finally:
-                for poller in pollers:
-                    poller.cancel()
-                await asyncio.wait(pollers)
 
     async def _connect_site(self, site: SiteClient) -> bool:
         """Return False after a repair of the credentials, which the next session loads."""

@@ -1,7 +1,6 @@
 """One site's part in a round, as separate stages. Each stage is safe to repeat, also after a restart."""
 
 import asyncio
-import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -147,7 +146,7 @@ class SiteClient(PoolFollower):
 
     async def _check_deferred_outcomes(self) -> None:
         """It has its own connection, since each failure would move the site's uploads to another node."""
-        options = dataclasses.replace(self.options.client, retry_timeout_s=DEFERRED_CHECK_TIMEOUT_S, observer=None)
+        options = self.pool.connection.derive_options(DEFERRED_CHECK_TIMEOUT_S)
         async with PoolClient(self.pool.credentials, options) as pool:
             pool.connection.set_node_urls(self.pool.connection.node_urls)
             for pending in self.store.state.unchecked or ():
