@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import struct
 from contextlib import ExitStack
 
 import uvloop
@@ -31,3 +32,31 @@ def test_waiting_connections_are_accepted_within_few_iterations_of_the_event_loo
         return iteration_count
 
     assert uvloop.run(count_iterations()) < CONNECTION_COUNT / 4
+
+
+def test_connections_that_were_closed_in_the_accept_queue_get_no_protocol():
+    async def list_accepted_addresses():
+        addresses, is_accepted = [], asyncio.Event()
+
+        class Protocol(asyncio.Protocol):
+            def connection_made(self, transport):
+                addresses.append(transport.get_extra_info("peername"))
+                transport.close()
+                if addresses[-1] == live_address:
+                    is_accepted.set()
+
+        with socket.create_server(("127.0.0.1", 0), backlog=2 * CONNECTION_COUNT) as listener:
+            for index in range(CONNECTION_COUNT):
+                with socket.create_connection(listener.getsockname()) as abandoned:
+                    abandoned.sendall(b"ClientHello")
+                    if index % 2:  # It ends with RST instead of FIN.
+                        abandoned.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            with socket.create_connection(listener.getsockname()) as live:
+                live.sendall(b"ClientHello")
+                live_address = live.getsockname()
+                with accept_in_batches(listener.fileno(), Protocol):
+                    await asyncio.wait_for(is_accepted.wait(), 60)
+        return addresses, live_address
+
+    addresses, live_address = uvloop.run(list_accepted_addresses())
+    assert addresses == [live_address]

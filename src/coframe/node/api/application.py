@@ -29,6 +29,7 @@ from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.refusal_pauses import create_pause_middleware, record_caller
 from coframe.node.api.releases import check_caller_release
+from coframe.node.api.request_slots import RequestSlots
 from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.rpc import add_release_header
@@ -62,8 +63,6 @@ ROUTES = [
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 # A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.
 ALARM_CHECK_TIMEOUT_S = 0.1
-# Of the event loop. Probes, peers and etcd would otherwise wait for a whole burst, and the node would count as slow.
-REQUESTS_PER_ITERATION = 2
 STATUS_CODES = {
     Reason.MALFORMED_REQUEST: 400,
     Reason.INVALID_SIGNATURE: 400,
@@ -114,7 +113,7 @@ async def translate_errors(
 
 
 def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes: Iterable[Route]) -> web.Application:
-    request_slots = asyncio.Semaphore(REQUESTS_PER_ITERATION)
+    request_slots = RequestSlots()
 
     def verify_request(request: web.Request) -> Call:
         header, pool = request.headers.get("Authorization", ""), context.runtime.identity.pool_id
@@ -122,8 +121,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
 
     async def handle_route(route: Route, request: web.Request) -> web.StreamResponse:
         if route.method != "PUT":  # An upload waits for its permit instead.
-            await request_slots.acquire()
-            asyncio.get_running_loop().call_soon(request_slots.release)
+            await request_slots.wait_for_slot()
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)
@@ -166,6 +164,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
 
     async def handle_readiness(request: web.Request) -> web.Response:
         guard.record_request(request)
+        request_slots.record_probe()
         context.view.require_contact()
         with suppress(TimeoutError):
             async with asyncio.timeout(ALARM_CHECK_TIMEOUT_S):
