@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from msgspec.structs import replace
 
-from coframe.protocol.api import JoinRequest, NextRound, RosterEntry, RoundStatus
+from coframe.protocol.api import JoinRequest, NextRound, PoolSettings, RosterEntry, RoundStatus
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.error_reports import ErrorReport
@@ -56,6 +56,7 @@ class MockNode:
         self.revision_count_limit: int | None = None
         self.uploads: dict[int, bytearray] = defaultdict(bytearray)
         self.targets: list[str] = []
+        self.paths_by_connection: defaultdict[object, list[str]] = defaultdict(list)  # Background requests included.
         self.node_urls: list[str] | None = None  # None imitates a node without that endpoint.
         self.error_reports: list[Signed[ErrorReport]] | None = []  # None imitates a node without that endpoint.
         # Awaited with the name of each point in a request, such as commitment, upload, saved, answer or outcome.
@@ -87,6 +88,7 @@ class MockNode:
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._get_node_urls),
                 web.get("/v1/time", self._get_time),
+                web.get("/v1/admin/settings", self._get_settings),
                 web.get("/v1/next-round", self._get_next_round),
                 web.get("/v1/revisions", self._list_revisions),
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),
@@ -146,6 +148,7 @@ class MockNode:
 
     @web.middleware
     async def _authenticate(self, request: web.Request, handler: Callable) -> web.StreamResponse:
+        self.paths_by_connection[request.protocol].append(request.path)
         if request.path in ("/ready", "/health", LOG_SYNC_PATH):  # A site sends these in the background.
             return await handler(request)
         self.targets.append(request.raw_path)
@@ -197,6 +200,9 @@ class MockNode:
     async def _get_next_round(self, _: web.Request) -> web.Response:
         config = self.pool.next_config or self.pool.config
         return build_reply(NextRound(self.pool.add_blob(encode_message(config)), config.rounds.quorum))
+
+    async def _get_settings(self, _: web.Request) -> web.Response:
+        return build_reply(PoolSettings(self.pool.add_blob(encode_message(self.pool.config))))
 
     async def _get_time(self, _: web.Request) -> web.Response:
         return build_reply(get_unix_time_ms())

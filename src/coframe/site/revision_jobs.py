@@ -8,16 +8,17 @@ from pathlib import Path
 
 import structlog
 
-from coframe.client.credentials import load_credentials
+from coframe.client.credentials import Credentials, load_credentials
 from coframe.client.network_settings import build_client_options
 from coframe.client.transport import PoolClient
 from coframe.concurrency.background import LatestJobRunner
-from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport
+from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.site_errors import assess_scores
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
 from coframe.site.export_files import write_export
 from coframe.site.model_limits import collect_model_limits
+from coframe.site.settings import SiteSettings
 from coframe.site.site_model import SiteModel
 
 REPORT_TIMEOUT_S = 10.0  # The next report repeats the scores of one that failed.
@@ -83,11 +84,14 @@ class RevisionJobs:
 
 
 async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
+    await send_error_report(load_credentials(model.directory), model.settings, history.scores)
+
+
+async def send_error_report(credentials: Credentials, settings: SiteSettings, scores: tuple[HeldOutScore, ...]) -> None:
     """Use a client of its own, whose failures do not move the round's requests to another node."""
-    credentials = load_credentials(model.directory)
     sender = credentials.identity.pool_id, credentials.name, credentials.key.public_key
-    report = ErrorReport(*sender, history.scores, limits=collect_model_limits(model.settings))
-    options = build_client_options(model.settings.network, credentials.identity, REPORT_TIMEOUT_S)
+    report = ErrorReport(*sender, scores, limits=collect_model_limits(settings))
+    options = build_client_options(settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
         await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
 

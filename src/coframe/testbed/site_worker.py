@@ -21,25 +21,28 @@ from coframe.admin.founding import ensure_pool_founded
 from coframe.aggregation.assets import PoolAssets
 from coframe.client.credentials import Credentials
 from coframe.client.link import Link, RateLimiter
-from coframe.client.node_monitor import NodeMonitor
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, RefusalError
+from coframe.site.agent import run_pollers
 from coframe.site.client import PreparedSubmission, SiteClient, SiteOptions
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.follower import Round
+from coframe.site.settings import SiteSettings
 from coframe.testbed.barrier import BarrierClient, derive_barrier_token
 from coframe.testbed.behaviors import CopyingSite, SimulatedSite, create_site
 from coframe.testbed.contributors import create_contributor, generate_site_episodes, select_canaries
+from coframe.testbed.error_reporter import ErrorReporter
 from coframe.testbed.history import CanaryDeclared, HistoryRecorder, RevisionHeld, SiteFailed
 from coframe.testbed.population import SiteProfile, create_generator, derive_site_key
 from coframe.testbed.shared_weights import SharedWeightsFile, SharedWeightsStore
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
 from coframe.testbed.workload import Trigger, draw_quantity
 
-DISCLOSURE_LIMITS = DisclosurePolicy(allow_any_network=True)  # The episodes are synthetic.
+# The episodes are synthetic. With a daily limit, a site requests a node's time in each round, as a daemon does.
+SETTINGS = SiteSettings(disclosure=DisclosurePolicy(allow_any_network=True), max_submissions_per_day=1_000_000)
 ANSWER_THREAD_COUNT = 4  # More threads would starve the event loop of the GIL, and stall every site of the process.
 
 
@@ -86,6 +89,7 @@ class SiteWorker:
         self._first_round = first_round
         self._sites: dict[int, SimulatedSite] = {}
         self._newest_rounds: dict[int, Round] = {}  # By site index.
+        self._reporters: dict[int, ErrorReporter] = {}  # By site index.
         self._weights_store = SharedWeightsStore(Path(spec.site_directory), spec.thread_count)
 
     async def run_rounds(self, administrator: Credentials) -> None:
@@ -98,21 +102,30 @@ class SiteWorker:
             else:
                 for number in range(1, self._workload.run.round_count + 1):
                     await self._run_round(number)
+            await asyncio.gather(*(reporter.runner.wait_for_jobs() for reporter in self._reporters.values()))
 
     async def _create_sites(self, administrator: Credentials, stack: contextlib.AsyncExitStack) -> None:
-        cache, monitor, executor = PoolCache(), NodeMonitor(administrator.identity), ThreadPoolExecutor(1)
-        stack.push_async_callback(monitor.close)
-        async with PoolClient(administrator, ClientOptions(retry_timeout_s=None, monitor=monitor)) as pool:
+        """Each site has a daemon's connections and polls. They share only the configuration and the assets."""
+        cache, executor = PoolCache(), ThreadPoolExecutor(1)
+        async with PoolClient(administrator, ClientOptions(retry_timeout_s=None)) as pool:
             config = await cache.get_config(pool, (await pool.get_settings()).config)
             assets = await cache.get_assets(pool, config.assets)
         for profile in self._spec.sites:
             link = Link(profile.uplink_mbit_s, profile.downlink_mbit_s)
             middlewares = [create_latency_middleware(profile.round_trip_ms)] if profile.round_trip_ms else []
             observer = self._recorder.create_observer(profile.name)
-            client_options = ClientOptions(None, link=link, observer=observer, monitor=monitor, middlewares=middlewares)
-            options = SiteOptions(client_options, cache, executor, disclosure_limits=DISCLOSURE_LIMITS)
+            client_options = ClientOptions(None, link=link, observer=observer, middlewares=middlewares)
+            options = SiteOptions(
+                client_options,
+                cache,
+                executor,
+                disclosure_limits=SETTINGS.disclosure,
+                max_submissions_per_day=SETTINGS.max_submissions_per_day,
+            )
             client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
             self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
+            await stack.enter_async_context(run_pollers(client))
+            stack.callback(self._reporters[profile.index].runner.cancel_jobs)
         for site in self._sites.values():
             if isinstance(site, CopyingSite) and site.profile.original_index is not None:
                 self._sites[site.profile.original_index].copiers.append(site)
@@ -140,6 +153,7 @@ class SiteWorker:
         client = SiteClient(Path(self._spec.site_directory, profile.name), credentials, contributor, options)
         if self._workload.shares_weights:
             client.weights = SharedWeightsFile(client.store.work_directory, self._weights_store)
+        self._reporters[profile.index] = ErrorReporter(client, SETTINGS, episodes)
         return client
 
     async def _run_round(self, number: int) -> None:
@@ -224,14 +238,17 @@ class SiteWorker:
         self._barrier.add(Stage.HELD.format_key(number))
 
     async def _finish_round(self, number: int, item: SiteRound) -> None:
+        client = item.site.client
         with self._record_failure(item.site.profile, self._first_round + number - 1):
             if item.submission is not None:
                 await item.site.resubmit_after_round(item.submission)
             item.submission = None
             if item.outcome is not None:
-                entry = await item.site.client.finish_round(item.outcome)
+                entry = await client.finish_round(item.outcome)
                 if entry.error_message is not None:
                     raise CoframeError(entry.error_message)
+                if item.outcome.revision is not None and client.weights.digest == client.get_head().weights.digest:
+                    await self._reporters[item.site.profile.index].report_head()
 
     @contextlib.contextmanager
     def _record_failure(self, profile: SiteProfile, pool_round: int) -> Iterator[None]:
