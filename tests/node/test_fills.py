@@ -2,24 +2,29 @@
 
 import asyncio
 import copy
+import random
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coframe.aggregation import _native
 from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, Stripe
 from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.memory_budget import MemoryBudget
+from coframe.node.rounds import fills as fills_module
 from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Slot, list_submissions
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Measurements
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import Federation
+from coframe.storage.blobs.fetching import AbsentFromMajorityError
 from tests.aggregation.test_shares import OffsetSite, definition, draw_vector  # noqa: F401
 from tests.node.test_ledger import build_slot
 
@@ -54,7 +59,9 @@ class Region:
     async def get(self, blob):
         if blob.kind is BlobKind.SUBMISSION:
             self.payload_reads.put_nowait(blob)
-        return self.contents[blob]
+        if isinstance(content := self.contents[blob], Exception):
+            raise content
+        return content
 
     def decide_slots(self, weights: dict[str, int]) -> None:
         self.table.adopt_slots(build_decided_slot(site, weight) for site, weight in weights.items())
@@ -150,3 +157,59 @@ async def test_fills_whose_factors_change_with_each_verdict_are_not_added_repeat
             region.decide_slots({site: 8 + 8 * index})  # The fills exceed the total weight, which limits them.
             await region.wait_for_additions()
     assert region.payload_reads.qsize() <= SITE_COUNT + 1
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_incremental_sums_equal_the_revision_function_on_a_random_history(definition, seed):  # noqa: F811
+    """Sites share payloads and weights, and their verdicts arrive in any order, before or after the others are late."""
+    generator, length = random.Random(seed), len(definition.genesis_weights)
+    sites = [
+        OffsetSite(draw_vector(generator.randrange(2), length), tuple(generator.sample(range(2, 20), 2)))
+        for _ in range(SITE_COUNT)
+    ]
+    federation = Federation(definition, 1, 1)
+    for _ in range(generator.randint(1, 4)):
+        federation.run_round(sites)
+    region = Region(federation, generator.choice([(0,), (0, 1), (0, 2, 4)]), generator.choice([1, 2]))
+    async with region.add_expected_terms(is_late=generator.random() < 0.25):
+        for site in generator.sample(region.sites, generator.randint(4, SITE_COUNT)):
+            region.decide_slots({site: generator.choice([FULL_WEIGHT, *[FULL_WEIGHT * 3 // 4] * 3])})
+            await region.wait_for_additions()
+
+
+def select_accepted_sites(region: Region, count: int):
+    region.decide_slots(dict.fromkeys(region.sites[:count], FULL_WEIGHT))
+    return list_submissions(region.table.slots.values())
+
+
+async def test_fill_that_an_omission_raises_above_the_minimum_is_looked_up_too(federation):
+    region = Region(federation, (0,))
+    shares = region.context.record.get_history().shares
+    shares.sites[region.sites[-1]] = replace(shares.sites[region.sites[-1]], weight=5 << 8)
+    accepted, absent_sites = select_accepted_sites(region, 2), region.sites[2:]
+    payloads = [shares.sites[site].payload for site in absent_sites]
+    assert payloads[-1] not in {term.blob for term in region.context.list_fill_terms(accepted)}
+    region.contents |= dict.fromkeys(payloads, RefusalError(Reason.NOT_FOUND, "no node has the blob"))
+    assert await region.nodes[0].find_lost_sites(accepted) == absent_sites
+
+
+@pytest.mark.parametrize("error", [UnavailableError("no archive"), AbsentFromMajorityError("2 of 3"), TimeoutError()])
+async def test_site_whose_reference_is_only_unreadable_is_not_omitted(federation, error):
+    region = Region(federation, (0,))
+    region.contents[region.context.record.get_history().shares.sites[region.sites[-1]].payload] = error
+    assert await region.nodes[0].find_lost_sites(select_accepted_sites(region, SITE_COUNT - 1)) == []
+
+
+async def test_each_timeout_of_a_reference_doubles_its_next_timeout(federation, monkeypatch):
+    def record_timeout(timeout_s):
+        timeouts_s.append(timeout_s)
+        return asyncio.timeout(None)
+
+    region, timeouts_s = Region(federation, (0,)), []
+    payload = region.context.record.get_history().shares.sites[region.sites[-1]].payload
+    region.contents[payload] = TimeoutError()
+    monkeypatch.setattr(fills_module, "asyncio", SimpleNamespace(timeout=record_timeout))
+    for _ in range(3):
+        with pytest.raises(UnavailableError):
+            await region.nodes[0]._find_blob(payload)
+    assert [timeout_s / timeouts_s[0] for timeout_s in timeouts_s] == [1, 2, 4]

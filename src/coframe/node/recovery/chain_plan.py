@@ -2,7 +2,6 @@
 
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -21,7 +20,7 @@ from coframe.protocol.pool_log import RecoveryNeeds
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.snapshots import get_interval_start, list_update_chain
 from coframe.storage.blobs import BlobStore
-from coframe.storage.blobs.archive import ArchiveUnavailableError
+from coframe.storage.blobs.presence import find_blob, has_blob, is_proof_of_absence
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
@@ -121,26 +120,23 @@ class _WeightFinder:
     async def _has_weights(self, revision: Revision) -> bool:
         if revision.number < self._stored_count or revision.weights in self._supplied:
             return await has_blob(self._blobs, revision.weights)
-        try:
-            data = await self._read_weights(revision)
-        except ArchiveUnavailableError:
-            raise
-        except RefusalError:  # The nodes are not expected to have them, so one that is down must not block this.
+        if (data := await self._find_weights(revision)) is None:
             return False
         await self._blobs.put(revision.weights, data)  # They may be in the archive only.
         return True
 
-    async def _read_weights(self, revision: Revision) -> memoryview:
+    async def _find_weights(self, revision: Revision) -> memoryview | None:
         """The metadata lacks ``revision``, so the blob store cannot find the updates that lead to it."""
+        if (data := await find_blob(self._blobs, revision.weights, is_majority_sufficient=True)) is not None:
+            return data
+        interval = self._chain[get_interval_start(revision.number) : revision.number]
+        chain = list_update_chain({item.number: item for item in interval}, revision)
         try:
-            return await self._blobs.get(revision.weights)
-        except ArchiveUnavailableError:
-            raise
-        except RefusalError:
-            interval = self._chain[get_interval_start(revision.number) : revision.number]
-            if len(chain := list_update_chain({item.number: item for item in interval}, revision)) == 1:
+            return await rebuild_weights(self._blobs, chain) if len(chain) > 1 else None
+        except RefusalError as error:
+            if not is_proof_of_absence(error, is_majority_sufficient=True):
                 raise
-            return await rebuild_weights(self._blobs, chain)
+            return None
 
     async def find_ancestor(self, number: int) -> Revision:
         """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
@@ -154,16 +150,6 @@ class _WeightFinder:
             if is_near and revision.weights not in self.missing:
                 self.missing.append(revision.weights)
         raise RefusalError(Reason.NOT_FOUND, f"no node has the weights of revision {number} or of any of its ancestors")
-
-
-async def has_blob(blobs: BlobStore, blob: BlobRef) -> bool:
-    try:
-        await blobs.get(blob)
-    except RefusalError as error:
-        if error.reason is not Reason.NOT_FOUND:
-            raise
-        return False
-    return True
 
 
 class ChainPlanner:
@@ -240,8 +226,14 @@ class ChainPlanner:
             has_blobs = await self._has_round_blobs(stored.require_record())
         if has_blobs and (stored.result is None or await self._can_follow(stored.result)):
             return False
-        # Disks that lack even the first report may only be unmounted, and a recovery would discard every round.
-        return stored.ended_round_number <= 1 or await has_blob(self._blobs, (await self._ledger.get_result(1)).report)
+        # Disks that lack even the first round may only be unmounted, and a recovery would discard rounds for good.
+        return stored.ended_round_number <= 1 or (
+            await self._has_volume() and await has_blob(self._blobs, (await self._ledger.get_result(1)).report)
+        )
+
+    async def _has_volume(self) -> bool:
+        """Every node has the genesis from its first start. Unlike a report, it never comes from the archive."""
+        return await has_blob(self._blobs, (await self._ledger.get_revision(0)).weights)
 
     async def _has_blobs(self, *blobs: BlobRef | UnsetType | None) -> bool:
         return all([await has_blob(self._blobs, blob) for blob in dict.fromkeys(blobs) if blob])
@@ -266,9 +258,12 @@ class ChainPlanner:
         for count in range(len(results), 0, -1):
             result, is_newest = results[count - 1], count == ended_round_number
             if await (self._can_follow(result) if is_newest else has_blob(self._blobs, result.report)):
+                if count < len(results) and not await self._has_volume():
+                    break
                 return results[:count]
         if len(results) > 1:
-            raise RefusalError(Reason.NOT_FOUND, "no node has any report; mount the blob volumes, or restore a backup")
+            message = "no node has the genesis, or none has any report; mount the blob volumes, or restore a backup"
+            raise RefusalError(Reason.NOT_FOUND, message)
         return []
 
     async def _plan_changes(
@@ -338,6 +333,9 @@ class ChainPlanner:
         if stored.record == record:
             # At its end they delete its slots, and reveal its secret.
             return stored.phase != "ended" and await self._has_round_blobs(record)
-        with suppress(RefusalError):  # The nodes are not expected to have the blobs, so none must block this.
+        try:
             return target.phase == "open" and await self._has_round_blobs(record)
-        return False
+        except RefusalError as error:
+            if not is_proof_of_absence(error, is_majority_sufficient=True):
+                raise
+            return False

@@ -12,24 +12,15 @@ from msgspec import UNSET
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import FAILOVER_S
-from coframe.node.recovery.chain_plan import has_blob
 from coframe.node.recovery.mode import Serving
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs import BlobStore
-from coframe.storage.blobs.fetching import LostPiecesError
+from coframe.storage.blobs.presence import has_blob
 
 LOST_PAYLOAD_ABORT = Refusal(Reason.ROUND_ABORTED, "the nodes started from disks that lack a delta of this round")
-
-
-async def _is_lost(blobs: BlobStore, payload: BlobRef) -> bool:
-    try:
-        return not await has_blob(blobs, payload)
-    except LostPiecesError:  # The current disks have their pieces.
-        return True
 
 
 async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: BlobStore, node_index: int) -> None:
@@ -47,7 +38,7 @@ async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: B
             await asyncio.sleep(FAILOVER_S * (1 + node_index))
             with suppress(CoframeError):  # Only a reply of enough nodes shows that a blob is absent.
                 for slot in await ledger.list_slots(state.round_number):
-                    if slot.is_accepted and await _is_lost(blobs, slot.commitment.message.payload):
+                    if slot.is_accepted and not await has_blob(blobs, slot.commitment.message.payload):
                         await ledger.close_round(state, LOST_PAYLOAD_ABORT)
                         break
                 else:

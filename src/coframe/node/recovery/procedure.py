@@ -13,7 +13,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.node.recovery.chain_plan import FIRST_LOGGED_VERSION, ChainChanges, ChainPlanner, find_head_after, has_blob
+from coframe.node.recovery.chain_plan import FIRST_LOGGED_VERSION, ChainChanges, ChainPlanner, find_head_after
 from coframe.node.recovery.entry_content import EventKind, compute_round_block_size, decrypt_content
 from coframe.node.recovery.inputs import (
     AWAITED_SITES_KEY,
@@ -47,6 +47,7 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_messa
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.witnesses import MissingPromises, WitnessChange, WitnessSet, find_missing_promises
+from coframe.storage.blobs.presence import has_blob
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 

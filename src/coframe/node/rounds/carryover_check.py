@@ -17,6 +17,7 @@ from coframe.protocol.errors import RefusalError
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustRoot
+from coframe.storage.blobs.presence import has_blob
 
 
 def _select_claim(trust_root: TrustRoot, anchor: Anchor, stored_claim: bytes | None) -> CarryoverClaim:
@@ -50,7 +51,7 @@ async def check_carryover(
     stored_claim: bytes | None,
     is_record_endorsed: bool,
 ) -> None:
-    """Raises ``UnauthorizedChangeError``. The head of ``state`` is verified elsewhere."""
+    """Raises ``UnauthorizedChangeError``, or the error of a read. The head of ``state`` is verified elsewhere."""
     claim, report = _select_claim(runtime.keys.trust_root, anchor, stored_claim), await records.get_latest_report(state)
     if state.ended_round_number != state.round_number or claim.round_number < state.head.round_number:
         raise UnauthorizedChangeError(f"no two regions have signed the end of round {state.head.round_number}")
@@ -60,12 +61,10 @@ async def check_carryover(
     # The regions may have opened the round with a best revision that an earlier recovery chose.
     signed_best = record.get_best_after_skip() if record and is_record_endorsed else claim.best_revision
     if not (has_best := actual.best_revision in (claim.best_revision, signed_best)):
-        try:
-            await runtime.blobs.get((await records.get_revision(state, claim.best_revision)).weights)
-            # A recovery that could not reach the weights has chosen a later revision.
-            has_best = actual.best_revision > claim.best_revision and not report.get_next_history().reverts_to_best
-        except RefusalError:  # A recovery replaces a best revision whose weights are lost.
-            has_best = True
+        weights = (await records.get_revision(state, claim.best_revision)).weights
+        # A recovery that could not reach the weights has chosen a later revision. It also replaces lost ones.
+        has_best = actual.best_revision > claim.best_revision and not report.get_next_history().reverts_to_best
+        has_best = has_best or not await has_blob(runtime.blobs, weights, is_majority_sufficient=True)
     if actual.content_hash != claim.content_hash or not has_best or not _has_inputs_of_record(report, state):
         raise UnauthorizedChangeError(
             f"the report of round {state.round_number}, which one node wrote, differs from what the regions computed"

@@ -1,6 +1,7 @@
 """Sums the reference deltas that keep the sites' shares steady. The nodes of a region divide them."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -25,9 +26,10 @@ from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableErr
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Submission, select_accepted
 from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.presence import find_blob
 
 MAX_CONCURRENCY = 8
-MIN_READ_BYTES_PER_S = 2e6  # For each of the concurrent reads.
+MIN_READ_BYTES_PER_S = 2e6  # For each of the concurrent reads. Each timeout of a blob halves it.
 
 logger = structlog.get_logger()
 
@@ -39,6 +41,11 @@ class AssignedTerm(NamedTuple):
     factor: int
     is_added: bool
     is_in_checksum: bool
+    occurrence_index: int  # Among the terms of ``blob``. Sites with equal payloads have one term each.
+
+    @property
+    def key(self) -> tuple[BlobRef, int]:
+        return self.blob, self.occurrence_index
 
 
 class Fills(NamedTuple):
@@ -66,6 +73,7 @@ class FillSum:
         self._fills = Fills()
         self._lock = asyncio.Lock()
         self._is_sealed = False
+        self._timeout_counts: Counter[BlobRef] = Counter()
 
     def list_omitted_sites(self, lost_sites: Collection[str]) -> list[str]:
         """Return the sites whose reference deltas the round omits."""
@@ -92,10 +100,10 @@ class FillSum:
                 terms = [term for term in terms if term.blob.kind is BlobKind.SUBMISSION]
                 # While the fills exceed their limit, each verdict changes every factor. So a term waits until the limit
                 # no longer scales it, and only the close corrects an added one.
-                added, settled = {term.blob: term for term in self._fills.terms}, set(terms)
-                if expected and not is_late() and any(term.blob not in added for term in terms):
+                added, settled = {term.key: term for term in self._fills.terms}, set(terms)
+                if expected and not is_late() and any(term.key not in added for term in terms):
                     settled = set(self._list_terms(accepted, expected, node_indices, MAX_INTEGER))
-                terms = [added.get(term.blob, term) for term in terms if term.blob in added or term in settled]
+                terms = [added.get(term.key, term) for term in terms if term.key in added or term in settled]
                 with suppress(CoframeError, MemoryError):  # The close repeats the work, and reports its error.
                     async with self._lock:
                         await self._set_terms(terms)
@@ -132,10 +140,12 @@ class FillSum:
             return node_indices[(int(term.blob.digest, 16) + offset) % len(node_indices)] == self._node_index
 
         checksum_offset = int(self._checkers.region_count == 1)
-        terms = [
-            AssignedTerm(term.blob, term.factor, is_assigned(term, 0), is_assigned(term, checksum_offset))
-            for term in self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites), total_weight)
-        ]
+        terms, counts = [], Counter[BlobRef]()
+        for term in self._context.list_fill_terms(accepted, self.list_omitted_sites(omitted_sites), total_weight):
+            terms.append(
+                AssignedTerm(*term, is_assigned(term, 0), is_assigned(term, checksum_offset), counts[term.blob])
+            )
+            counts[term.blob] += 1
         return [term for term in terms if term.is_added or term.is_in_checksum]
 
     async def _set_terms(self, terms: Sequence[AssignedTerm]) -> None:
@@ -152,7 +162,8 @@ class FillSum:
         thread_count = -(-core_count // concurrency) if self._is_sealed else 1  # Every site waits after the seal.
 
         async def add_term(term: AssignedTerm) -> int:
-            content = await self._read_blob(term.blob)
+            if (content := await self._find_blob(term.blob)) is None:
+                raise UnavailableError(f"the {term.blob.kind} blob {term.blob.digest} of a reference delta is lost")
             add = partial(
                 self._context.add_fill_term, FillTerm(term.blob, term.factor), content, thread_count=thread_count
             )
@@ -169,30 +180,41 @@ class FillSum:
         checksums = await map_concurrently(add_term, changes, concurrency)
         self._fills = Fills((fills,), sum(checksums, previous.checksum) % CHECKSUM_MODULUS, frozenset(terms))
 
-    async def _read_blob(self, blob: BlobRef) -> Bytes:
+    async def _find_blob(self, blob: BlobRef) -> Bytes | None:
+        """Return None if ``blob`` is absent. Raises ``UnavailableError`` if that is unknown."""
         if blob == self._context.record.base_weights:
             return self._context.base_weights.data.cast("B")
         try:
-            async with asyncio.timeout(FAILOVER_S + blob.size / MIN_READ_BYTES_PER_S):
-                return await self._blobs.get(blob)
+            async with asyncio.timeout(
+                (FAILOVER_S + blob.size / MIN_READ_BYTES_PER_S) * 2 ** self._timeout_counts[blob]
+            ):
+                return await find_blob(self._blobs, blob)
         except (CoframeError, OSError) as error:
+            self._timeout_counts[blob] += isinstance(error, TimeoutError)
             message = f"the {blob.kind} blob {blob.digest} of a reference delta cannot be read: {error!r}"
             raise UnavailableError(message) from error
 
     async def find_lost_sites(self, accepted: Sequence[Submission]) -> list[str]:
-        """Return the sites whose fills cannot be read now. The round publishes without them instead of waiting."""
+        """Return the sites whose fills have a blob that is proven absent. The round publishes without them.
 
-        async def is_readable(blob: BlobRef) -> bool:
+        An omission shows the site's offset and deletes its share, so the round waits for an unreadable blob.
+        """
+        round_number, tested_blobs, absent_blobs = self._context.record.round_number, set[BlobRef](), set[BlobRef]()
+
+        async def test_blob(blob: BlobRef) -> None:
             try:
-                await self._read_blob(blob)
+                if await self._find_blob(blob) is None:
+                    logger.warning("reference_lost", round=round_number, blob=blob.digest)
+                    absent_blobs.add(blob)
             except UnavailableError as error:
-                logger.warning("reference_lost", round=self._context.record.round_number, error=str(error))
-                return False
-            return True
+                logger.warning("reference_unreadable", round=round_number, error=str(error))
 
-        blobs = [term.blob for term in self._context.list_fill_terms(accepted)]
-        results = await map_concurrently(is_readable, blobs, 4 * MAX_CONCURRENCY)
-        lost_blobs = {blob for blob, result in zip(blobs, results, strict=True) if not result}
-        if not lost_blobs or not (shares := self._shares):
-            return []
-        return [site for site in shares.sites if not lost_blobs.isdisjoint(shares.list_blobs([site]))]
+        while shares := self._shares:
+            lost_sites = [site for site in shares.sites if not absent_blobs.isdisjoint(shares.list_blobs([site]))]
+            # An omission raises the other sites' limits, so that a fill below the minimum weight can become a term.
+            terms = self._context.list_fill_terms(accepted, self.list_omitted_sites(lost_sites))
+            if not (blobs := {term.blob for term in terms} - tested_blobs):
+                return lost_sites
+            await map_concurrently(test_blob, sorted(blobs, key=str), 4 * MAX_CONCURRENCY)
+            tested_blobs |= blobs
+        return []

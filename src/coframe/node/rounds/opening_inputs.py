@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from coframe.node.keys.history_checker import HistoryChecker
-from coframe.node.recovery.chain_plan import has_blob
 from coframe.node.recovery.inputs import MAX_BATCH_RECORD_COUNT
 from coframe.node.rounds.carryover_check import check_carryover
 from coframe.node.runtime import NodeRuntime
@@ -37,7 +36,7 @@ from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import Epoch
 from coframe.protocol.rounds import ZERO_DIGEST
-from coframe.storage.blobs.fetching import AbsentFromMajorityError
+from coframe.storage.blobs.presence import has_blob
 
 
 @dataclass(frozen=True)
@@ -153,9 +152,8 @@ class InputReader:
         number = head_number if authorized.revert_to is None else min(authorized.revert_to, head_number)
         revision = await self._records.get_revision(state, number)
         while stored.revert_to is not None and revision.number > stored.revert_to:
-            with suppress(AbsentFromMajorityError):  # Any other error does not show that the weights are lost.
-                if await has_blob(self._runtime.blobs, revision.weights):
-                    break
+            if await has_blob(self._runtime.blobs, revision.weights, is_majority_sufficient=True):
+                break
             await self._checker.check_revisions([revision])
             revision = await self._records.get_revision(state, revision.base_revision)
         is_revert = authorized.revert_to is not None or revision.number != head_number

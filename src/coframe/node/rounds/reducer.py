@@ -56,7 +56,7 @@ class Plan(Message, frozen=True):
     round_number: Count
     node_indices: tuple[Count, ...]
     key_version: Count  # Of the data key from which the report's salt derives.
-    lost_sites: tuple[str, ...] = ()  # No node can read their reference deltas.
+    lost_sites: tuple[str, ...] = ()  # A blob of their fills is proven absent.
     attempt_number: Count = 0  # A failed attempt may have left a wrong stripe in a cache.
 
 
@@ -257,7 +257,7 @@ class Reducer:
         active, accepted = sealed.active, sealed.accepted
         context, is_one_region = active.accumulator.context, self._checkers.region_count == 1
         if plan.lost_sites and not set(plan.lost_sites) <= set(await active.fills.find_lost_sites(accepted)):
-            raise UnavailableError(f"node {self._node_index} can read a reference delta that the plan omits")
+            raise UnavailableError(f"node {self._node_index} has no proof that an omitted reference delta is lost")
         preceding_index = plan.node_indices[plan.node_indices.index(self._node_index) - 1]
         owner_indices = sorted({self._node_index, preceding_index}) if is_one_region else [self._node_index]
         error_sum = None

@@ -245,19 +245,51 @@ class PieceDirectory:
 
     def restore_quarantined_piece(self, name: str) -> Piece | None:
         """Move the file ``name`` back and return its piece, if it is intact."""
-        path, piece = self.quarantine_directory / name, parse_quarantined_name(name)
-        if piece is None:
-            return None
-        try:
-            with convert_damage_errors():
-                self._check_file(path, piece)
-        except (IntegrityError, FileNotFoundError):
-            return None
+        with suppress(IntegrityError, FileNotFoundError):
+            if (piece := parse_quarantined_name(name)) is not None:
+                self._restore_file(name, piece)
+            return piece
+        return None
+
+    def find_intact_pieces(self, blob: BlobRef) -> tuple[tuple[Piece, ...], str | None]:
+        """Read this node's pieces of ``blob``, quarantined ones included, and return the intact ones.
+
+        Also return the error of a piece that cannot be read. Unlike one with wrong bytes, it may be intact.
+        """
+        for code in self.list_codes(blob):
+            self.verify_piece(Piece(blob, code), use_cache=False)
+        with self._lock_quarantine(fcntl.LOCK_SH):  # No file moves back, so one of the two listings has each piece.
+            codes, names = set(self.list_codes(blob)), self.list_quarantined_pieces()
+        read_error = None
+        for name in names:
+            if (piece := parse_quarantined_name(name)) and piece.blob == blob and piece.data_shard_count not in codes:
+                try:
+                    with suppress(FileNotFoundError):  # Another process has restored it.
+                        self._restore_file(name, piece)
+                    codes.add(piece.data_shard_count)
+                except IntegrityError as error:
+                    if isinstance(error.__cause__, OSError):
+                        path = self.quarantine_directory / name
+                        read_error = f"node {self.node_index} cannot read {path}: {error.__cause__.strerror}"
+        return tuple(Piece(blob, code) for code in sorted(codes)), read_error
+
+    def _restore_file(self, name: str, piece: Piece) -> None:
+        """Raises ``IntegrityError`` unless the quarantined file ``name`` is intact."""
+        path = self.quarantine_directory / name
+        with convert_damage_errors():
+            self._check_file(path, piece)
         directory = self._create_round_directory(piece)
-        path.replace(self.get_path(piece))
+        with self._lock_quarantine(fcntl.LOCK_EX):
+            path.replace(self.get_path(piece))
         fsync_directory(directory)
         logger.info("piece_restored", path=str(self.get_path(piece)))
-        return piece
+
+    @contextmanager
+    def _lock_quarantine(self, operation: int) -> Iterator[None]:
+        """The lock is that of the blob directory, since a new volume has no quarantine yet."""
+        with open_descriptor(self.path, os.O_RDONLY) as descriptor:
+            fcntl.flock(descriptor, operation)
+            yield
 
     def confirm_piece(self, piece: Piece) -> bool:
         """Return whether ``piece`` is present, intact and durable."""

@@ -64,6 +64,11 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef, local_codes: Sequence[int]
                 if (data := await _Download(peers, piece, nodes, unknown_nodes).read_blob()) is not None:
                     return data
                 mismatch_count += 1
+    if read_error := next((reply.read_error for reply in replies.values() if reply.read_error), None):
+        raise UnavailableError(
+            f"cannot rebuild the {blob.kind} blob {blob.digest}, because {read_error}; repair that disk, or delete the "
+            "file to give up the blob"
+        )
     if len(replies) == len(peers.readable_nodes) and 0 < mismatch_count == len(attempts):
         raise CorruptBlobError(f"cannot rebuild the {blob.kind} blob {blob.digest}: its pieces give another hash")
     if len(replies) == len(peers.readable_nodes) and not holders:

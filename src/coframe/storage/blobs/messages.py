@@ -152,3 +152,4 @@ class Reply(Message, frozen=True, omit_defaults=True):
     pieces: tuple[Piece, ...] = ()  # The durable pieces that the request asked about.
     status: StorageStatus | None = None
     segments: tuple[Segment, ...] = ()
+    read_error: str | None = None  # Of a quarantined piece, which may be intact.

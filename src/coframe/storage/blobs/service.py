@@ -78,8 +78,10 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
         case messages.DiscardPartialPiece(piece, transfer_id):
             directory.discard_partial_piece(piece, transfer_id)
         case messages.FindPieces(blob, verify):
-            pieces = (Piece(blob, code) for code in directory.list_codes(blob))
-            return Reply(pieces=tuple(p for p in pieces if not verify or directory.verify_piece(p, use_cache=False)))
+            if verify:
+                pieces, read_error = directory.find_intact_pieces(blob)
+                return Reply(pieces=pieces, read_error=read_error)
+            return Reply(pieces=tuple(Piece(blob, code) for code in directory.list_codes(blob)))
         case messages.ListPieces(round_number):
             return Reply(pieces=tuple(directory.list_pieces(round_number)))
         case messages.ReadChunk(piece, stripe_index):
