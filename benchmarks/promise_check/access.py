@@ -14,7 +14,7 @@ BLOB_KINDS = ("submission", "revision", "record")
 SITE_TARGETS = (
     *(
         f"/v1/{name}"
-        for name in ("head", "round?version=5", "member", "readers", "cosignatures", "capacity", "discontinuities")
+        for name in ("head", "round?version=6", "member", "readers", "cosignatures", "capacity", "discontinuities")
     ),
     *("/v1/readers/history", "/v1/next-round", "/v1/trust", "/v1/node-urls"),
     *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000"),

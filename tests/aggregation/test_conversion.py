@@ -39,14 +39,14 @@ def test_upgraded_pool_predicts_and_publishes(sources, monkeypatch):
     assets = build_assets(MODEL, STEM, generate_mixed_episodes(STEM, range(100, 132), 128), head)
     upgraded = derive_upgrade(CONFIG, encode_assets(assets), head)
     config, validation = upgraded.config, decode_assets(upgraded.assets_bytes).validation
-    assert (config.version, config.audit, config.recipe.local_steps) == (5, AuditPolicy(), 32)
+    assert (config.version, config.audit, config.recipe.local_steps) == (6, AuditPolicy(), 32)
     assert describe_shortening(replace(config, rounds=ROUNDS)) and not describe_shortening(config)
     assert config.rounds == RoundPolicy(2)
     assert validation.episode_count == 3072  # Without the episodes that the conversion trains on.
     assert measure_held_out_ratios(config.model, upgraded.genesis_weights, validation).one_step < 0.9
     result = Federation(upgraded, 1, 1).run_round(list(map(TrainingSite, sources)))
     assert result.skip is None and not any(verdict.refusal for verdict in result.verdicts)
-    with pytest.raises(CoframeError, match="has format version 5, expected less than 5"):
+    with pytest.raises(CoframeError, match="has format version 6, expected less than 6"):
         derive_upgrade(config, upgraded.assets_bytes, upgraded.genesis_weights)
 
 
@@ -64,7 +64,7 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
         rounds,
         "open",
     )
-    assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (5, 123, "exact")
+    assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (6, 123, "exact")
     config = replace(config, rounds=RoundPolicy(7, deadline_ms=600_000, extension_ms=60_000))
     assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
 

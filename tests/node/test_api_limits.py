@@ -39,7 +39,7 @@ async def test_flooding_site_is_limited_and_a_site_at_the_same_address_is_not(tm
         record = await pool.open_round()
         async with create_session(site.credentials.identity, None) as session:
             polls = [
-                asyncio.create_task(send_once(session, flooder, "GET", "/v1/round?after=1&wait_ms=25000&version=5"))
+                asyncio.create_task(send_once(session, flooder, "GET", "/v1/round?after=1&wait_ms=25000&version=6"))
                 for _ in range(CONCURRENT_REQUESTS[Role.SITE] + 1)
             ]
             done, pending = await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)

@@ -42,8 +42,8 @@ async def test_node_that_never_ran_holds_the_version(store):
 
 
 async def test_earlier_release_is_refused_after_the_advance(store):
-    assert await advance_cluster_version(store, 0, 1, 2)
-    with pytest.raises(CoframeError, match=r"has cluster version 2, but release .* supports at most 1"):
+    assert await advance_cluster_version(store, 0, 1, 3)
+    with pytest.raises(CoframeError, match=r"has cluster version 3, but release .* supports at most 2"):
         await maintain_cluster_version(store, 0, 1)
 
 
@@ -66,12 +66,12 @@ async def test_return_to_an_earlier_release_prevents_a_concurrent_advance(store,
 async def test_node_serves_nothing_in_a_pool_of_a_later_cluster_version(tmp_path):
     create_pool(tmp_path / "pool", build_untrained_definition(), 1)
     async with LocalCluster(tmp_path / "pool") as cluster, open_metadata(cluster.get_node_directory(0)) as metadata:
-        await wait_until(lambda: metadata.transact({CLUSTER_VERSION_KEY: b"1"}, {CLUSTER_VERSION_KEY: b"2"}))
+        await wait_until(lambda: metadata.transact({CLUSTER_VERSION_KEY: b"2"}, {CLUSTER_VERSION_KEY: b"3"}))
         await cluster.stop_node(0)
         cluster.start_node(0)
 
         async def are_workers_refused():
-            events = [line for line in cluster.get_log_path(0).read_text().splitlines() if "cluster version 2" in line]
+            events = [line for line in cluster.get_log_path(0).read_text().splitlines() if "cluster version 3" in line]
             return all(any(name in line for line in events) for name in ("api_worker", "core_worker"))
 
         await wait_until(are_workers_refused)

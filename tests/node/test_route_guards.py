@@ -301,7 +301,7 @@ async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
 async def test_every_route_applies_the_members_request_limit(tmp_path, role):
     async with start_api_pool(tmp_path, tls=False) as pool:
         (client,) = await pool.enroll_members("member", role=role)
-        poll_count, target = CONCURRENT_REQUESTS[role] + 1, "/v1/round?after=1&wait_ms=25000&version=5"
+        poll_count, target = CONCURRENT_REQUESTS[role] + 1, "/v1/round?after=1&wait_ms=25000&version=6"
         polls = [await start_request(pool, client, "GET", target, 0) for _ in range(poll_count)]
         done, pending = await asyncio.wait(
             [asyncio.create_task(read_status(reader)) for reader, _ in polls], return_when=asyncio.FIRST_COMPLETED

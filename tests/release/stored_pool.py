@@ -28,13 +28,18 @@ REVISION_HASHES = {
     ),
     "v3": tuple(Path(__file__).with_name("v3-revisions.txt").read_text().split()),
     "v4": tuple(Path(__file__).with_name("v4-revisions.txt").read_text().split()),
+    "v5": tuple(Path(__file__).with_name("v5-revisions.txt").read_text().split()),
 }
-RELEASES = {"v1": "0.1.0", "v2": "0.2.0", "v3": "0.3.0", "v4": "0.4.0"}  # That wrote each archive.
+ROOTLESS_RELEASES = {"v1": "0.1.0", "v2": "0.2.0", "v3": "0.3.0", "v4": "0.4.0"}
+RELEASES = ROOTLESS_RELEASES | {"v5": "0.5.0"}  # That wrote each archive.
 _SITE_PROGRAM = """
 import asyncio, pathlib, sys
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import load_credentials
+try:
+    from coframe.site.credentials import load_credentials
+except ImportError:
+    from coframe.client.credentials import load_credentials
 
 async def run_round(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:

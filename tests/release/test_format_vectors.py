@@ -54,7 +54,7 @@ from coframe.testbed.workload import Action, RunSpec, Workload
 from tests.release import vectors
 from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
 
-UNKNOWN_VERSION = "the format version is 6, expected at most 5"
+UNKNOWN_VERSION = "the format version is 7, expected at most 6"
 UNIX_TIME_S = 1_800_000_000
 
 NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
@@ -68,7 +68,7 @@ SITE_STATE = SiteState(last_committed_round=7, commitment_times_ms=(UNIX_TIME_S 
 
 def raise_version(data: bytes) -> bytes:
     """Return a later version of a JSON or TOML file, whose first field is one that version 1 lacks."""
-    changed = re.sub(rb'(version"?(?::| = ))[1-5]', rb"\g<1>6", data)
+    changed = re.sub(rb'(version"?(?::| = ))[1-6]', rb"\g<1>7", data)
     return b'{"added":0,' + changed[1:] if changed.startswith(b"{") else b"added = 0\n" + changed
 
 

@@ -25,7 +25,7 @@ from tests.support.commands import invoke_command
 from tests.support.waiting import wait_for_log, wait_until
 
 
-@pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4"], indirect=True)
+@pytest.mark.parametrize("pool", ["v1", "v2", "v3", "v4", "v5"], indirect=True)
 async def test_backup_of_an_earlier_release_is_restored_and_upgraded(pool):
     await pool.finish_old_round("backup", pool.directory / "backup")
     await pool.upgrade_site()

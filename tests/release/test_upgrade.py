@@ -29,7 +29,7 @@ from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.trust import UnconfirmedRootError
 from coframe.simulation.genesis import create_open_config
-from tests.release.stored_pool import RELEASES, run_old_node, run_old_site
+from tests.release.stored_pool import RELEASES, ROOTLESS_RELEASES, run_old_node, run_old_site
 from tests.support.commands import invoke_command
 from tests.support.definitions import OPEN_GATES
 from tests.support.submissions import expect_refusal
@@ -55,7 +55,7 @@ async def test_upgrade_between_two_rounds_continues_the_chain(pool):
             assert (len(hashes), hashes[:3]) == (4, pool.revision_hashes)
 
 
-@pytest.mark.parametrize("pool", RELEASES, indirect=True)
+@pytest.mark.parametrize("pool", ROOTLESS_RELEASES, indirect=True)
 async def test_round_that_the_upgrade_interrupts_gives_each_receipt_a_verdict_and_no_penalty(pool):
     await pool.upgrade_site()
     async with pool.run_node():

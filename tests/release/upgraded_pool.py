@@ -23,6 +23,7 @@ from tests.release.previous_release import run_release
 from tests.release.stored_pool import (
     RELEASES,
     REVISION_HASHES,
+    ROOTLESS_RELEASES,
     extract_archive,
     move_to_free_ports,
     run_old_node,
@@ -73,8 +74,12 @@ class UpgradedPool:
 
     async def upgrade_format(self) -> None:
         """Do what the changelog asks of the administrator and of the site's operator."""
-        fingerprint = json.loads(await self.run_command("upgrade", "--json"))["root_fingerprint"]
-        await asyncio.to_thread(invoke_command, "site", "confirm-root", fingerprint, "--directory", self.site_directory)
+        if self.release in ROOTLESS_RELEASES.values():
+            fingerprint = json.loads(await self.run_command("upgrade", "--json"))["root_fingerprint"]
+            arguments = "confirm-root", fingerprint, "--directory", self.site_directory
+            await asyncio.to_thread(invoke_command, "site", *arguments)
+        else:
+            await self.run_command("upgrade", "--force")  # The site reports its release when it waits for a round.
         await self.run_command("configure", *OPEN_GATES)  # The archive's site trains only 8 steps.
 
     async def fetch_report(self, round_number: int) -> RoundReport:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import AuditScheme
 from coframe.audit.transcript import AuditBounds
-from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.encoding import OLDEST_TRAINABLE_VERSION, RoundVersion
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import DEFAULT_QUORUM, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
@@ -26,7 +26,7 @@ class RoundFormat:
     @property
     def is_trainable(self) -> bool:
         """Whether rounds of this version open. Those of earlier versions only replay."""
-        return self.version == FORMAT_VERSION
+        return self.version >= OLDEST_TRAINABLE_VERSION
 
     def describe_required_upgrade(self) -> str:
         return (

@@ -13,7 +13,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Message, decode_message
 from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, select_congestion_control
 
-PATH_PREFIX = "/v3"  # A node before release 0.5.0 serves another prefix, and so counts as lost.
+PATH_PREFIX = "/v4"  # A node before release 0.6.0 serves another prefix, and so counts as lost.
 
 T = TypeVar("T")
 

@@ -91,8 +91,9 @@ AUDIT_POLICY_TYPES: dict[int, type[Message]] = {
     3: AuditPolicy,
     4: AuditPolicy,
     5: AuditPolicy,
+    6: AuditPolicy,
 }
-"""By format version. Versions 4 and 5 have the policy of version 3."""
+"""By format version. Versions 4 to 6 have the policy of version 3."""
 # For tests of the protocol around the audit. `convert_audit_policy` accepts it from version 2 on.
 MINIMAL_AUDIT_POLICY = dict.fromkeys(CheckCounts.__struct_fields__, 2)
 

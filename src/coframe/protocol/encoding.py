@@ -13,14 +13,15 @@ from blake3 import blake3
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.releases import UPGRADE_ADVICE
 
-FORMAT_VERSION: "RoundVersion" = 5  # Of every new round. Each record type lists the versions that it has.
+FORMAT_VERSION: "RoundVersion" = 6  # Of every new pool. Each record type lists the versions that it has.
+OLDEST_TRAINABLE_VERSION = 5  # A pool opens rounds of this version until its sites have upgraded.
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 """A BLAKE3 hash, an Ed25519 public key or another 32-byte value, in lowercase hexadecimal."""
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
 PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_INTEGER)]
-RoundVersion = Literal[1, 2, 3, 4, 5]
+RoundVersion = Literal[1, 2, 3, 4, 5, 6]
 """The version of a round's configuration. A field that a later version added is UNSET, and so not encoded."""
 Bytes = bytes | bytearray | memoryview
 

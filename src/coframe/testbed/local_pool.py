@@ -15,6 +15,7 @@ from coframe.admin.pool_directory import found_local_pool, write_pool_directory
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS
@@ -60,6 +61,7 @@ def create_workload_pool(
         cache_directory=get_cache_directory(),
         require_improvement=False,
         site_count=workload.run.participant_count,
+        format_version=spec.format_version or FORMAT_VERSION,
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))

@@ -12,7 +12,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.config_files import ConfigError, load_config, suggest_nearest
-from coframe.protocol.encoding import FORMAT_VERSION, Count, PositiveCount, RoundVersion
+from coframe.protocol.encoding import FORMAT_VERSION, OLDEST_TRAINABLE_VERSION, Count, PositiveCount, RoundVersion
 from coframe.protocol.key_changes import get_default_region
 from coframe.protocol.members import MemberName
 from coframe.protocol.model_config import MAX_LOCAL_STEPS, DeltaEncoding, Recipe
@@ -164,7 +164,7 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
     interval_s: Seconds | UnsetType = UNSET  # Default: 0, which opens a round once every site holds the revision.
     delta_encoding: DeltaEncoding | UnsetType = UNSET  # Default: that of a new pool.
-    format_version: RoundVersion | UnsetType = UNSET  # A run needs FORMAT_VERSION. Stored histories have others.
+    format_version: RoundVersion | UnsetType = UNSET  # A run needs a trainable one. Stored histories have others.
     tls: bool = True
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.
@@ -357,6 +357,6 @@ class Workload(Table, frozen=True, kw_only=True):
 
 def load_workload(path: Path) -> Workload:
     workload = load_config(path, Workload)
-    if (version := workload.pool.format_version) not in (UNSET, FORMAT_VERSION):
-        raise ConfigError(f"{path}: pool.format_version is {version}, but rounds open only in version {FORMAT_VERSION}")
+    if (version := workload.pool.format_version or FORMAT_VERSION) < OLDEST_TRAINABLE_VERSION:
+        raise ConfigError(f"{path}: pool.format_version is {version}, expected at least {OLDEST_TRAINABLE_VERSION}")
     return workload

@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_dataclass
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, cast
 
 import msgspec
 import numpy as np
@@ -20,7 +20,14 @@ from coframe.model.imported_model import ImportedModel
 from coframe.model.widening import check_widening
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import ConfigError, convert_config, read_toml
-from coframe.protocol.encoding import FORMAT_VERSION, Count, Message, PositiveCount
+from coframe.protocol.encoding import (
+    FORMAT_VERSION,
+    OLDEST_TRAINABLE_VERSION,
+    Count,
+    Message,
+    PositiveCount,
+    RoundVersion,
+)
 from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import DeltaAccess, PoolConfig
@@ -135,10 +142,10 @@ def _choose_imported_model(plan: PoolPlan, imported: ImportedModel) -> ModelConf
 
 
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
-    if plan.format_version != FORMAT_VERSION:
+    if not OLDEST_TRAINABLE_VERSION <= plan.format_version <= FORMAT_VERSION:
         raise ConfigError(
             f"format_version is {plan.format_version}, but release {RELEASE} creates only pools of version "
-            f"{FORMAT_VERSION}; delete that line"
+            f"{OLDEST_TRAINABLE_VERSION} or {FORMAT_VERSION}; delete that line"
         )
     imported = ImportedModel.load(plan.from_model) if plan.from_model else None
     model = plan.model or MODEL_PRESETS[plan.preset] if imported is None else _choose_imported_model(plan, imported)
@@ -169,5 +176,6 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
         progress,
         withheld=withheld,
         imported=imported,
+        format_version=cast(RoundVersion, plan.format_version),
     )
     return replace_dataclass(definition, config=plan.apply_tables(definition.config))

@@ -18,7 +18,7 @@ from coframe.cli.progress import show_stages
 from coframe.client.transport import PoolClient
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import FORMAT_VERSION, OLDEST_TRAINABLE_VERSION
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
@@ -42,10 +42,13 @@ def upgrade_pool(
 
     key_path, keys = root_key_path or get_root_key_path(credentials), None
     previous, outdated = run_with_client(credentials, inspect_pool)
-    is_refused = bool(outdated.nodes) and not is_forced
+    # Such a pool has a root, and would lose the outdated sites that take part in its rounds.
+    opens_rounds = OLDEST_TRAINABLE_VERSION <= previous.version < FORMAT_VERSION
+    is_refused = bool(outdated.nodes or (opens_rounds and outdated.sites)) and not is_forced
     is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
     if not (is_refused or is_dry_run):  # First, so that the shared key signs no round of the new format.
-        keys = run_with_client(credentials, partial(create_first_root, root_key_path=key_path))
+        create_root = partial(create_first_root, root_key_path=key_path)
+        keys = run_with_client(credentials, fetch_key_status if opens_rounds else create_root)
     try:
         config = _store_upgrade(credentials) if is_changed else previous
     except UnavailableError as error:
@@ -56,13 +59,20 @@ def upgrade_pool(
         fingerprint = keys.chain.list_fingerprints()[-1] if keys and keys.chain else None
         summary = {"version": config.version, "is_changed": is_changed, "root_fingerprint": fingerprint}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})
+    if is_refused and not outdated.nodes:
+        raise CoframeError(
+            f"the pool stays at format version {previous.version}, and its rounds continue, because these sites could "
+            f"not take part in version {FORMAT_VERSION}: {', '.join(outdated.sites)}. Have them install release "
+            f"{RELEASE}, or pass --force to continue without them until they have"
+        )
     if is_refused:
         raise CoframeError(
             f"the pool stays at format version {previous.version}, because nodes {sorted(outdated.nodes)} do not "
             f"answer. Install release {RELEASE} on them and start them, or pass --force if they are stopped"
         )
     if not as_json:
-        click.echo("\n".join(_describe_result(previous, config, outdated) + _describe_keys(keys, key_path)))
+        key_lines = [] if opens_rounds else _describe_keys(keys, key_path)
+        click.echo("\n".join(_describe_result(previous, config, outdated) + key_lines))
 
 
 def _add_key_advice(error: UnavailableError, status: KeyStatus | None, root_key_path: Path) -> UnavailableError:

@@ -2,7 +2,7 @@
 
 from coframe.node.api.calls import Call
 from coframe.node.state.site_releases import SiteRelease
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import OLDEST_TRAINABLE_VERSION
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER, is_supported_release, parse_release
@@ -17,8 +17,9 @@ def check_caller_release(call: Call, member: Member) -> None:
     is_supported = release is None or is_supported_release(release)
     # Only a site's daemon waits for a round. A command may come from another installation.
     if member.role == Role.SITE and call.request.path == ROUND_PATH and call.get_count("wait_ms", 0):
-        version = call.get_count("version", 1)
-        is_supported = is_supported and version >= FORMAT_VERSION
+        version, record = call.get_count("version", 1), call.context.view.state.record
+        required_version = max(OLDEST_TRAINABLE_VERSION, record.version if record else 0)
+        is_supported = is_supported and version >= required_version
         release = release or ("unknown" if is_supported else UNREPORTED_RELEASE)
         call.context.releases.record_release(member.name, SiteRelease(release, version))
     if not is_supported:

@@ -41,7 +41,7 @@ from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.commitments import verify_commitment
-from coframe.protocol.encoding import FORMAT_VERSION, decode_message
+from coframe.protocol.encoding import OLDEST_TRAINABLE_VERSION, decode_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
@@ -145,7 +145,7 @@ class RoundFollower:
     def _has_round_to_serve(self) -> bool:
         """The controller aborts a round that an earlier release opened, so none of its deltas is evaluated."""
         state = self._view.state
-        return state.phase != "ended" and state.require_record().version == FORMAT_VERSION
+        return state.phase != "ended" and state.require_record().version >= OLDEST_TRAINABLE_VERSION
 
     async def _follow_round(self, state: RoundState) -> None:
         try:

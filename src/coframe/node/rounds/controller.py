@@ -19,7 +19,7 @@ from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import OLDEST_TRAINABLE_VERSION
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import Refusal
@@ -72,7 +72,7 @@ class Controller:
                 elif state.abort is not UNSET:
                     if self._should_attempt("abort", True, FAILURE_TIMEOUT_S):
                         await self._adopt_state(await self._publisher.finish_abort(state, state.abort))
-                elif state.require_record().version < FORMAT_VERSION:
+                elif state.require_record().version < OLDEST_TRAINABLE_VERSION:
                     if self._should_attempt("upgrade", True):
                         await self._adopt_state(await self._ledger.close_round(state, UPGRADE_ABORT))
                 elif (active := self._follower.active) is not None and active.record == state.record:

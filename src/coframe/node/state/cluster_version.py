@@ -16,7 +16,7 @@ from coframe.protocol.releases import RELEASE
 from coframe.storage.metadata import MetadataStore
 
 FIRST_CLUSTER_VERSION = 1  # Of release 0.5.0, and of a store without the record.
-SUPPORTED_CLUSTER_VERSION = 1
+SUPPORTED_CLUSTER_VERSION = 2  # Of release 0.6.0. Once it is stored, a node of 0.5.0 refuses to start.
 CLUSTER_VERSION_KEY = "cluster_version"  # In decimal, as are the nodes' records.
 NODE_VERSION_PREFIX = "nodes/cluster_version/"  # By node index.
 CHECK_INTERVAL_S = 10.0

@@ -1,0 +1,8 @@
+"""Format version 6, of release 0.6.0. It has the configuration, the payload and the audit of version 5."""
+
+from dataclasses import replace
+
+from coframe.formats.version5 import VERSION_5, VERSION_5_COMBINING
+
+VERSION_6_COMBINING = replace(VERSION_5_COMBINING)
+VERSION_6 = replace(VERSION_5, version=6, combining=VERSION_6_COMBINING)
