@@ -141,6 +141,6 @@ ROUTES = [
     Route("PUT", "/v1/rounds/{round_number}/payload", SITE_ROLE, put_payload),
     Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer),
     Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission),
-    Route("GET", "/v1/rounds/{round_number}/outcome", ANY_ROLE, get_outcome),
+    Route("GET", "/v1/rounds/{round_number}/outcome", ANY_ROLE, get_outcome, ANY_STATE),
     Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort),
 ]
