@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.backup import Backup, write_backup
@@ -19,20 +20,20 @@ from coframe.protocol.administration import APPROVALS_PATH, MAX_CHANGED_MEMBER_C
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.approvals import Proposal
 from coframe.protocol.authorization import RequestClaim, build_authorization
-from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster, Standing
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.status import STATUS_PATH, PoolStatus
-from coframe.replay.authority import AuthorityChecker
+from coframe.replay.authority import AuthorityCache, AuthorityChecker
 from coframe.replay.pool_history import fetch_history
-from coframe.replay.verification import create_pool_recomputer, replay_pool
+from coframe.replay.verification import create_pool_recomputer, replay_live_history, replay_pool
 from coframe.site.enrollment import rotate_key
 from tests.node.cluster.test_restore import run_command
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.definitions import create_definition, remove_gate_limits
-from tests.support.pool import PoolFixture
+from tests.support.pool import PoolFixture, set_last_round
 from tests.support.submissions import expect_refusal
 from tests.support.waiting import wait_until
 
@@ -116,6 +117,33 @@ def test_each_command_authorizes_its_change_and_replay_verifies_it(pool: Blockin
             suspended = replace(reverted, standings={"a": Standing(1, 0, 2, 9)})
             with pytest.raises(IntegrityError, match="the roster's key of site 'a'"):
                 await AuthorityChecker(recomputer, history).check_round(last, suspended)
+
+    pool.call_api(check_forged_rounds)
+
+
+def test_replay_from_any_round_refuses_a_configuration_that_no_administrator_signed(pool: BlockingPool):
+    pool.add_site("a")
+    pool.call_api(lambda client: set_last_round(client, 4))
+    for number in range(1, 5):
+        pool.run_coroutine(pool.sites["a"].run_round())
+        assert pool.call_api(lambda client, number=number: client.get_outcome(number, 20_000))
+
+    async def check_forged_rounds(client: PoolClient) -> None:
+        with create_pool_recomputer(client, 1) as recomputer:
+            history = await fetch_history(client)
+            reports = [await recomputer.read_message(item.message.report, RoundReport) for item in history.results]
+            previous, last = reports[-2:]
+            assert previous.record.changes is last.record.changes is UNSET
+            unsigned = replace(last.record, config=replace(last.record.config, digest="1" * 64))
+            for record in (unsigned, replace(unsigned, anchor_hash=UNSET)):
+                with pytest.raises(IntegrityError, match="the hash of the anchor"):
+                    await AuthorityChecker(recomputer, history).check_round(replace(last, record=record), previous)
+            (line,) = await AuthorityChecker(recomputer, history).check_round(last, None)
+            assert "that administrators signed the members and settings from round 4" in line
+
+            cache, later = AuthorityCache(), await fetch_history(client, 4)
+            assert (await replay_live_history(client, recomputer, later, authority_cache=cache)).unchecked == ()
+            assert hash_message(cache.state.anchor) == last.record.anchor_hash
 
     pool.call_api(check_forged_rounds)
 

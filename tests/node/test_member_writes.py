@@ -12,12 +12,17 @@ from yarl import URL
 
 from coframe.cli.pool.enroll import put_enrollments
 from coframe.node.state import membership as membership_module
+from coframe.node.state.change_records import REQUEST_HASH_KEY, authorize_writes
 from coframe.node.state.completed_requests import apply_once
 from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger, RoundState
 from coframe.node.state.membership import Membership, build_caller_condition
-from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.administration import MEMBER_KEY_PATH
+from coframe.protocol.api import KeyRotation
+from coframe.protocol.authorization import SignedRequest
+from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, hash_replaced_members
+from coframe.protocol.signatures import SigningKey
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.metadata.write_conditions import require_for_writes
 from tests.node.pool_keys import NODE_KEYS
@@ -247,3 +252,18 @@ async def test_key_rotations_of_one_member_are_limited(store, membership, monkey
             member = await membership.rotate_key(member, f"{index:064x}")
     assert member.public_key == f"{3:064x}"
     await membership.put_members([Member(SITE.name, invitation_hash="a" * 64)])
+
+
+async def test_one_member_cannot_use_up_the_rotations_before_an_opening(store, membership, monkeypatch):
+    async def rotate_key(member):
+        key = SigningKey.generate()
+        body = encode_message(key.sign_message(KeyRotation("0" * 64, member.name, key.public_key)))
+        with authorize_writes(SignedRequest.sign(key, "0" * 64, "POST", MEMBER_KEY_PATH, body)):
+            await membership.rotate_key(member, key.public_key)
+
+    monkeypatch.setattr(membership_module, "MAX_STORED_CHANGE_COUNT", 20)
+    await store.transact({}, {REQUEST_HASH_KEY: b"0" * 64})
+    with expect_refusal(Reason.CONFLICT, "wait for the next opening"):
+        for _ in range(21):
+            await rotate_key((await get_members(store))[SITE.name])
+    await rotate_key(SECOND)

@@ -1,5 +1,7 @@
 """One tampered change for each rule by which the members and the settings follow from signed requests."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -47,7 +49,7 @@ MEMBERS = {
 }
 AUDITOR = Member("auditor", Role.AUDITOR, NEW.public_key)
 ANCHOR = Anchor(4, hash_members(MEMBERS.values()))
-FACTS = PoolFacts(POOL_ID, [ROOT.public_key], SETTINGS.config, head_round=4, round_number=5)
+FACTS = PoolFacts(POOL_ID, [ROOT.public_key], SETTINGS.config, head_round=4, round_number=5, head_version=6)
 
 
 def sign_request(key: SigningKey, path: str, body: object, after: str = ZERO_DIGEST, query: str = "") -> SignedRequest:
@@ -208,3 +210,13 @@ def test_unordered_request_for_settings_only_pauses():
 def test_revert_ends_with_the_first_revision_of_a_round_that_serves_it(is_started, round_number, expected):
     anchor = replace(ANCHOR, round_number=round_number, revert_to=1, is_revert_started=is_started)
     assert apply_changes(anchor=anchor).settings.revert_to == expected
+
+
+def test_move_of_a_site_needs_an_approval_once_the_head_has_format_version_6():
+    change = change_member(sign_request(ADMIN, ORGANIZATIONS_PATH, {"site": "b"}), "site", organization="b")
+    anchor = replace(ANCHOR, requires_approval=True)
+    with pytest.raises(UnauthorizedChangeError, match="without a second administrator"):
+        apply_changes(change, anchor=anchor)
+    stored = ChangeProof(anchor, tuple(MEMBERS.values()), {"1": change})
+    earlier = apply_proof(stored, dataclasses.replace(FACTS, head_version=5))
+    assert earlier.members == apply_changes(approve_change(change), anchor=anchor).members

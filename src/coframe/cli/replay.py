@@ -19,6 +19,7 @@ from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustChain
+from coframe.replay.authority import AuthorityCache
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import describe_discontinuity
 from coframe.replay.history_checks import is_blob_missing
@@ -62,7 +63,7 @@ def replay_history(
     cosignatures = [read_message_file(path, Signed[Cosignature]) for path in cosignature_paths]
     trust_chain = read_record(trust_chain_path, TrustChain) if trust_chain_path else None
     expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds, trust_chain)
-    start = first_round
+    start, authority_cache = first_round, AuthorityCache()
 
     async def replay_offline() -> None:
         with show_progress("Replaying rounds") as on_progress:
@@ -76,9 +77,8 @@ def replay_history(
             create_pool_recomputer(client, thread_count, download_mbit_s) as recomputer,
             show_progress("Replaying rounds") as on_progress,
         ):
-            summary = await MemberReplay(client, directory, recomputer, expectations).replay_rounds(
-                start, end, on_progress
-            )
+            member_replay = MemberReplay(client, directory, recomputer, expectations, authority_cache)
+            summary = await member_replay.replay_rounds(start, end, on_progress)
         _print_summary(summary, as_json)
         return summary.last_round
 

@@ -12,7 +12,14 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
-from coframe.protocol.approvals import MemberChange, Proposal, SettingsChange, grants_read_access, may_loosen_checks
+from coframe.protocol.approvals import (
+    MemberChange,
+    Proposal,
+    SettingsChange,
+    grants_read_access,
+    may_loosen_checks,
+    needs_approval,
+)
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, derive_bytes, encode_message, hash_message
@@ -38,6 +45,8 @@ OWN_KEY_PATHS = frozenset({JOIN_PATH, MEMBER_KEY_PATH})
 MAX_CHANGED_MEMBER_COUNT = 500  # Of one request, so that an ordered one is one transaction.
 PROOF_PADDING_BYTES = 512  # For each member. A proof's size is public.
 PROOF_PADDING_MARGIN = 16
+# Until a revision of this format version exists, nodes that knew only ``grants_read_access`` may have stored a change.
+FIRST_EFFECT_RULE_VERSION = 6
 
 
 class Change(Message, frozen=True):
@@ -154,6 +163,7 @@ class PoolFacts:
     genesis_config: BlobRef
     head_round: int  # The round that published the parent of the round that opens.
     round_number: int  # Of the round that opens.
+    head_version: int  # The format version of that parent.
 
 
 @dataclass(frozen=True)
@@ -262,8 +272,9 @@ class _ChangeVerifier:
         if change.settings is not None:
             self._apply_settings(request, change, change.settings, is_approval)
         if self.anchor.requires_approval and not is_approval:
-            grants = (grants_read_access(*item, self.anchor.has_open_deltas) for item in change.members)
-            _require(not any(grants), "it grants read access without a second administrator")
+            is_guarded = needs_approval if self._facts.head_version >= FIRST_EFFECT_RULE_VERSION else grants_read_access
+            is_exempt = not any(is_guarded(*item, self.anchor.has_open_deltas) for item in change.members)
+            _require(is_exempt, "it changes the readers or the quorum without a second administrator")
 
     def _check_approval(self, change: Change, approver: str) -> SignedRequest:
         """Return the proposer's request."""

@@ -73,6 +73,20 @@ def grants_read_access(previous: Member | None, member: Member, has_open_deltas:
     return is_new and previous is not None and member.role is Role.SITE
 
 
+def needs_approval(previous: Member | None, member: Member, has_open_deltas: bool) -> bool:
+    """Return whether the write changes who reads deltas, who approves, or what counts toward the quorum.
+
+    A revocation is exempt, since it must apply at once. So is a site's reinstatement, which only undoes one.
+    """
+    if grants_read_access(previous, member, has_open_deltas):
+        return True
+    if previous is None:
+        return member.role is Role.SITE
+    if has_new_credentials(previous, member):
+        return previous.role is not Role.VIEWER
+    return member.role is Role.SITE and member.organization_key != previous.organization_key
+
+
 def describe_member_changes(changes: Iterable[MemberChange]) -> tuple[str, ...]:
     return tuple(event.description for change in changes for event in describe_member_change(*change))
 

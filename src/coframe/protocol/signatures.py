@@ -1,7 +1,7 @@
 """Ed25519 signatures on messages."""
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
@@ -70,6 +70,16 @@ def attach_signatures(message: MessageT, signatures: Mapping[str, str]) -> Signe
     """The inverse of ``get_signatures``."""
     (signer, signature), *others = signatures.items()
     return Signed(message, signature, signer, dict(others) or UNSET)
+
+
+def strip_envelope(signed: Signed[MessageT], public_keys: Iterable[str]) -> Signed[MessageT]:
+    """Return ``signed`` with only the signatures of ``public_keys``, in that order, and no other unsigned field.
+
+    Anyone can add to the fields around a message. The result is unverified. It is ``signed`` if none of them signed.
+    """
+    signatures = get_signatures(signed)
+    kept = {key: signatures[key] for key in public_keys if key in signatures}
+    return attach_signatures(signed.message, kept) if kept else signed
 
 
 def merge_signatures(items: Sequence[Signed[MessageT]]) -> Signed[MessageT]:

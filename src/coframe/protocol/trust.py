@@ -11,11 +11,12 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount, hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.sealing import PublicKeys
-from coframe.protocol.signatures import MessageT, Signed, TrustVersion, list_signers
+from coframe.protocol.signatures import MessageT, Signed, TrustVersion, list_signers, strip_envelope
 
 TRUST_PATH = "/v1/trust"
 MAX_CHAIN_SIZE = 3 << 20  # One metadata record.
@@ -37,6 +38,9 @@ class RootStatement(HashedMessage, frozen=True):
     keys: tuple[PublicKeys, ...]
     threshold: PositiveCount = 1  # How many of ``keys`` must sign.
     version: Literal[5] = 5
+
+    def list_signing_keys(self) -> list[str]:
+        return [keys.signing_key for keys in self.keys]
 
 
 class PoolOrigin(HashedMessage, frozen=True):
@@ -120,6 +124,15 @@ class TrustChain(Message, frozen=True):
     def list_fingerprints(self) -> list[str]:
         return [hash_message(root.message) for root in self.roots]
 
+    def strip_envelopes(self) -> "TrustChain":
+        """Return the chain without anything that no root has signed. It is the only form that a verifier keeps."""
+        roots, previous_keys = [], [self.pool_id]
+        for signed in self.roots:
+            keys = signed.message.list_signing_keys()
+            roots.append(strip_envelope(signed, [*keys, *previous_keys]))
+            previous_keys = keys
+        return replace(self, roots=tuple(roots), key_set=strip_envelope(self.key_set, previous_keys))
+
 
 class UnconfirmedRootError(CoframeError):
     """Whoever has a disk from before the upgrade can sign a first root, so a signature does not authenticate it."""
@@ -136,8 +149,15 @@ def _refuse_chain(message: str) -> RefusalError:
     return RefusalError(Reason.INVALID_SIGNATURE, f"the trust chain is invalid: {message}")
 
 
+def require_bare_envelope(received: object, stripped: object) -> None:
+    """Raise ``RefusalError`` unless a caller has sent a message of the root exactly as the root signed it."""
+    if received != stripped:
+        cause = "a message of the root has a trust_version, or signatures other than the root's; expected neither"
+        raise RefusalError(Reason.INVALID_SIGNATURE, cause)
+
+
 def _check_root_signatures(signed: Signed[Any], root: RootStatement) -> None:
-    count = len(list_signers(signed) & {keys.signing_key for keys in root.keys})
+    count = len(list_signers(signed).intersection(root.list_signing_keys()))
     if count < root.threshold:
         raise RefusalError(
             Reason.INVALID_SIGNATURE,
@@ -224,7 +244,7 @@ class TrustRoot:
         _check_root_signatures(chain.key_set, chain.root)
         if chain.origin is None and self.fingerprint is None and not known:
             raise UnconfirmedRootError
-        return TrustRoot(self.pool_id, self.fingerprint, chain)
+        return TrustRoot(self.pool_id, self.fingerprint, chain.strip_envelopes())
 
     def _get_region_count(self, message: HashedMessage) -> int:
         return self.region_threshold if message.hash_domain in DECISION_DOMAINS else 1
@@ -258,6 +278,12 @@ class TrustRoot:
                 return signed.message
         _check_root_signatures(signed, self.chain.root)
         return signed.message
+
+    def verify_root_request(self, signed: Signed[MessageT]) -> MessageT:
+        """Verify a caller's message of the newest root. The nodes may then store ``signed`` as it is."""
+        root_keys = self.chain.root.list_signing_keys() if self.chain else [self.pool_id]
+        require_bare_envelope(signed, strip_envelope(signed, root_keys))
+        return self.verify_root_message(signed)
 
     def _find_region(self, public_key: str, admits_earlier_key: bool) -> str | None:
         """Return None if the key does not count. The shared key's region is the empty string."""

@@ -13,6 +13,7 @@ from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustChain, TrustRoot
+from coframe.replay.authority import AuthorityCache
 from coframe.replay.cosigning import (
     check_cosignature,
     cosign_head,
@@ -123,6 +124,7 @@ class MemberReplay:
     directory: Path  # Of the member's credentials.
     recomputer: Recomputer
     expectations: Expectations
+    authority_cache: AuthorityCache | None = None
 
     async def replay_rounds(
         self, first_round: int = 1, last_round: int | None = None, on_progress: ProgressCallback | None = None
@@ -132,7 +134,7 @@ class MemberReplay:
         site = SiteReplay(client, self.directory) if role == Role.SITE else None
         history = await fetch_history(client, first_round, last_round)
         if site is None:
-            summary = await replay_live_history(client, self.recomputer, history, on_progress)
+            summary = await replay_live_history(client, self.recomputer, history, on_progress, self.authority_cache)
         else:
             summary = await site.replay_history(self.recomputer, history, last_round is None, on_progress)
         cosignatures = await self.expectations.check_replay(client, history, summary)

@@ -16,7 +16,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult, select_accepted
-from coframe.replay.authority import AuthorityChecker
+from coframe.replay.authority import AuthorityCache, AuthorityChecker
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import check_discontinuities
 from coframe.replay.history_checks import (
@@ -110,13 +110,21 @@ async def replay_live_history(
     recomputer: Recomputer,
     history: PoolHistory,
     on_progress: ProgressCallback | None = None,
+    authority_cache: AuthorityCache | None = None,
 ) -> ReplaySummary:
-    """Like ``replay_history``, and also check what the first round carries over from the round before it."""
-    previous = None
-    if history.first_round > 1:
-        for result in await client.list_results(history.first_round - 1, 1):
-            previous = await recomputer.read_message(result.message.report, RoundReport)
-    return await replay_history(recomputer, history, on_progress, previous=previous)
+    """Like ``replay_history``, and also check what the first round carries over from the rounds before it."""
+
+    async def fetch_report(round_number: int) -> RoundReport | None:
+        results = await client.list_results(round_number, 1)
+        return await recomputer.read_message(results[0].message.report, RoundReport) if results else None
+
+    check_chain(history)
+    authority = AuthorityChecker(recomputer, history, authority_cache)
+    previous = await fetch_report(history.first_round - 1) if history.first_round > 1 else None
+    if previous is not None:
+        with locate_errors(f"the rounds before round {history.first_round}"):
+            await authority.load_state(previous, fetch_report)
+    return await _replay_rounds(recomputer, history, authority, on_progress, None, previous)
 
 
 async def replay_history(
@@ -124,10 +132,20 @@ async def replay_history(
     history: PoolHistory,
     on_progress: ProgressCallback | None = None,
     check_round: RoundCheck | None = None,
-    previous: RoundReport | None = None,
 ) -> ReplaySummary:
     """Check the chain and each report, then call ``check_round``, which by default recomputes all deltas."""
     check_chain(history)
+    return await _replay_rounds(recomputer, history, AuthorityChecker(recomputer, history), on_progress, check_round)
+
+
+async def _replay_rounds(
+    recomputer: Recomputer,
+    history: PoolHistory,
+    authority: AuthorityChecker,
+    on_progress: ProgressCallback | None,
+    check_round: RoundCheck | None,
+    previous: RoundReport | None = None,
+) -> ReplaySummary:
     check_discontinuities(history)
     check_round = check_round or partial(recompute_all_deltas, len(history.results))
     if previous is None:
@@ -135,7 +153,6 @@ async def replay_history(
             await recomputer.read_cached_blob(blob)
     submission_count = accepted_count = 0
     unchecked: list[str] = []
-    authority = AuthorityChecker(recomputer, history)
     for index, result in enumerate(signed.message for signed in history.results):
         with locate_errors(f"round {result.round_number}"):
             report = await recomputer.read_message(result.report, RoundReport)

@@ -26,9 +26,9 @@ from coframe.protocol.approvals import (
     ProposalSummary,
     SettingsChange,
     describe_member_changes,
-    grants_read_access,
     list_settings_events,
     may_loosen_checks,
+    needs_approval,
 )
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -52,8 +52,8 @@ async def _submit_proposal(context: ApiContext, proposal: Proposal) -> NoReturn:
     await context.ledger.log.record_events([event], {PROPOSAL_PREFIX + proposal_id: encode_message(proposal)})
     raise RefusalError(
         Reason.APPROVAL_REQUIRED,
-        "the change gives read access or loosens a check, so it takes effect once another administrator has run "
-        f"`coframe pool approve {proposal_id}`",
+        "the change affects the readers or the quorum, or loosens a check, so it takes effect once another "
+        f"administrator has run `coframe pool approve {proposal_id}`",
     )
 
 
@@ -67,7 +67,7 @@ async def guard_member_writes(
     async def check_changes(changes: Sequence[MemberChange]) -> None:
         if settings.requires_approval:
             has_open_deltas = (await context.records.get_config(settings.config)).has_open_deltas
-            if any(grants_read_access(*change, has_open_deltas) for change in changes):
+            if any(needs_approval(*change, has_open_deltas) for change in changes):
                 descriptions, time_ms = describe_member_changes(changes), get_unix_time_ms()
                 proposal = Proposal(caller.name, call.public_key, time_ms, descriptions, tuple(changes))
                 await _submit_proposal(context, proposal)

@@ -130,9 +130,13 @@ async def reinstate_members(call: Call, caller: Member) -> None:
         await apply_request_once(call, partial(call.context.membership.reinstate_members, names, check_changes))
 
 
-async def assign_organizations(call: Call, _: Member) -> None:
-    async with read_change(call, dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE) as organizations:
-        await apply_request_once(call, partial(call.context.membership.assign_organizations, organizations))
+async def assign_organizations(call: Call, caller: Member) -> None:
+    async with (
+        read_change(call, dict[MemberName, MemberName], MAX_MEMBER_LIST_SIZE) as organizations,
+        guard_member_writes(call, caller) as check_changes,
+    ):
+        move_members = partial(call.context.membership.assign_organizations, organizations, check_changes)
+        await apply_request_once(call, move_members)
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:

@@ -1,5 +1,6 @@
 """What members give to a recovery: a newer log, headers, weights, and the administrator's urgent changes."""
 
+import asyncio
 import secrets
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import reduce
@@ -12,7 +13,15 @@ from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogTail, format_ent
 from coframe.node.recovery.mode import InputChanged, Restarted
 from coframe.node.recovery.pool_log import PoolLog
 from coframe.node.state.change_records import build_held_change_records
-from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, advance_settings
+from coframe.node.state.ledger import (
+    KEY_WITHDRAWAL_PREFIX,
+    MEMBER_PREFIX,
+    SETTINGS_KEY,
+    STATE_KEY,
+    RoundState,
+    advance_settings,
+    withdraws_site_key,
+)
 from coframe.protocol.administration import Change
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import SignedRequest
@@ -43,10 +52,13 @@ class HeldChange(Message, frozen=True):
     request: SignedRequest | UnsetType = UNSET  # The administrator's, or in a restore the root's.
 
 
-def build_held_record(change: HeldChange) -> dict[str, bytes]:
-    """A restore's change sorts first."""
+def build_held_record(change: HeldChange, sequence: int | None = None) -> dict[str, bytes]:
+    """The keys sort by ``sequence``, that of the log state which the write replaces. It is None in a restore.
+
+    A restore's change sorts first, and then those of release 0.5.0, whose keys start with a public key.
+    """
     value = encode_message(change)
-    return {f"{HELD_PREFIX}{change.administrator_key or '-'}/{hash_bytes(value)}": value}
+    return {f"{HELD_PREFIX}{'-' if sequence is None else f'sequence-{sequence:020d}'}/{hash_bytes(value)}": value}
 
 
 def apply_held_changes(records: Mapping[str, bytes], changes: Iterable[HeldChange]) -> dict[str, bytes]:
@@ -67,6 +79,9 @@ def apply_held_changes(records: Mapping[str, bytes], changes: Iterable[HeldChang
         ]
         writes = tuple((old, new) for new in written if (old := members.get(MEMBER_PREFIX + new.name)) != new)
         updated |= {MEMBER_PREFIX + member.name: encode_message(member) for _, member in writes}
+        if withdrawn_names := [new.name for old, new in writes if withdraws_site_key(old, new)]:
+            round_number = decode_message(updated[STATE_KEY], RoundState).round_number
+            updated |= {KEY_WITHDRAWAL_PREFIX + name: b"%d" % round_number for name in withdrawn_names}
         settings = decode_message(updated[SETTINGS_KEY], PoolSettings)
         last_round = change.last_round
         if is_pause := last_round is not None and (settings.last_round is None or settings.last_round > last_round):
@@ -102,7 +117,7 @@ async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegme
     """Make the verified ``segment`` the pool's log, if it is later. A serving pool then enters a recovery."""
     head = segment.head.message
     while (state := await log.refresh()).tail.is_behind(head.position):
-        tail, records = build_entry_records(segment.entries)
+        tail, records = await asyncio.to_thread(build_entry_records, segment.entries)
         for batch in split_records(records):  # No reader reaches them before the tail does.
             await metadata.transact({}, batch)
         final_index = max(head.final_index, state.final_index if state.tail.epoch == head.epoch else 0)
@@ -134,7 +149,9 @@ async def hold_change(log: PoolLog, change: HeldChange) -> bool:
     while not (state := await log.refresh()).is_serving:
         stored = await log.read_logged_records()
         puts = {key: value for key, value in apply_held_changes(stored, [change]).items() if stored.get(key) != value}
-        if await log.swap_state(state, state.apply_event(InputChanged()), puts | build_held_record(change)):
+        if await log.swap_state(
+            state, state.apply_event(InputChanged()), puts | build_held_record(change, state.sequence)
+        ):
             return True
     return False
 

@@ -111,7 +111,9 @@ class InputReader:
             proof = replace(proof, changes={key: change for key, change in changes.items() if key <= position})
         root_keys = [keys.signing_key for keys in trust_root.chain.root.keys] if trust_root.chain else []
         genesis_config, round_number = self._runtime.genesis.config, state.round_number + 1
-        facts = PoolFacts(trust_root.pool_id, root_keys, genesis_config, state.head.round_number, round_number)
+        facts = PoolFacts(
+            trust_root.pool_id, root_keys, genesis_config, state.head.round_number, round_number, state.head.version
+        )
         authorized = await asyncio.to_thread(apply_proof, proof, facts)
         effective = await self._check_settings(state, settings, authorized.settings)
         puts = {ANCHOR_KEY: encode_message(authorized.anchor)}

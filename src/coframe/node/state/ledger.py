@@ -269,7 +269,7 @@ def _build_state_conditions(state: RoundState) -> dict[str, bytes | None]:
     return {STATE_KEY: ValuePrefix(encoded[: encoded.index(b',"record":')]), next_result_key: None}
 
 
-def _withdraws_site_key(previous: Member | None, member: Member) -> bool:
+def withdraws_site_key(previous: Member | None, member: Member) -> bool:
     if previous is None or not previous.is_active_site:
         return False
     return not member.is_active_site or member.public_key != previous.public_key
@@ -630,9 +630,6 @@ class Ledger:
         """Return None if the pool stores no signed requests."""
         return (await self._metadata.get(REQUEST_HASH_KEY) or b"").decode() or None
 
-    async def count_stored_changes(self) -> int:
-        return len(await self._metadata.list_keys(CHANGE_PREFIX))
-
     async def list_stored_requests(self) -> list[SignedRequest]:
         """Return the requests behind the changes that no opening has used, oldest first."""
         changes = decode_changes(await self._metadata.get_prefix(CHANGE_PREFIX))
@@ -678,7 +675,7 @@ class Ledger:
             puts[MEMBERSHIP_VERSION_KEY] = hash_bytes(
                 b"".join(key.encode() + b"=" + puts[key] for key in keys)
             ).encode()
-            withdrawn_names = [member.name for previous, member in changes if _withdraws_site_key(previous, member)]
+            withdrawn_names = [member.name for previous, member in changes if withdraws_site_key(previous, member)]
             changes_readers = not is_own_key and any(find_reader_action(*change) for change in changes)
             if withdrawn_names or changes_readers:
                 state = await self.get_state()

@@ -9,7 +9,10 @@ from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
+from coframe.protocol.administration import MEMBER_KEY_PATH
+from coframe.protocol.api import KeyRotation
 from coframe.protocol.approvals import MemberChange
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import (
@@ -20,12 +23,14 @@ from coframe.protocol.members import (
     has_enrollment,
     hash_replaced_members,
 )
+from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.write_conditions import WriteCondition
 
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
 INVITATION_TIMEOUT_S = 1.0
 MAX_WRITE_COUNT = 5000  # Of one member's record, plus one for each round, for a rotation. Each key is stored for ever.
 MAX_STORED_CHANGE_COUNT = 2000  # For a rotation. A snapshot of the pool log has all of them.
+MAX_STORED_ROTATION_COUNT = 8  # Of one member, so that it cannot use up ``MAX_STORED_CHANGE_COUNT``.
 MAX_SINGLE_READ_COUNT = 16  # For more members, one read of all records is cheaper.
 
 ChangeCheck = Callable[[Sequence[MemberChange]], Awaitable[None]]
@@ -108,9 +113,7 @@ class Membership:
                     f"the record of {member.name!r} has changed {write_count} times; the limit for a key rotation is "
                     f"{MAX_WRITE_COUNT} and one more in each round",
                 )
-            if (change_count := await self._ledger.count_stored_changes()) >= MAX_STORED_CHANGE_COUNT:
-                message = f"{change_count} changes wait for the next opening; repeat the rotation in the next round"
-                raise RefusalError(Reason.CONFLICT, message)
+            _check_stored_requests(await self._ledger.list_stored_requests(), member.name)
             await self._swap_member(member, replace(member, public_key=public_key), is_rotation=True)
 
     async def _swap_member(self, member: Member, updated: Member, is_rotation: bool = False) -> None:
@@ -189,13 +192,16 @@ class Membership:
             check_changes,
         )
 
-    async def assign_organizations(self, organizations: Mapping[str, str]) -> None:
+    async def assign_organizations(
+        self, organizations: Mapping[str, str], check_changes: ChangeCheck | None = None
+    ) -> None:
         """Move each named member to its organization. Its key and invitation stay valid."""
         await self._update_members(
             lambda current: [
                 replace(member, organization=organizations[member.name])
                 for member in require_members(current, list(organizations))
-            ]
+            ],
+            check_changes,
         )
 
     async def apply_changes(self, changes: Sequence[MemberChange]) -> None:
@@ -206,7 +212,7 @@ class Membership:
             for previous, member in changes:
                 if (stored := current.get(member.name)) == previous:
                     pending.append(member)
-                elif not has_enrollment(stored, member):
+                elif not _is_change_applied(previous, member, stored):
                     raise RefusalError(
                         Reason.CONFLICT, f"{member.name!r} has changed since the proposal; propose it again"
                     )
@@ -271,6 +277,24 @@ def _require_key(member: Member | None, public_key: str | None, admits_revoked: 
     if not is_admitted or member.public_key != public_key:
         raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} of {member.name!r} was revoked or replaced")
     return member
+
+
+def _check_stored_requests(requests: Sequence[SignedRequest], name: str) -> None:
+    """Raise ``RefusalError`` if the member ``name`` may add no rotation to the ``requests`` that await an opening."""
+    rotations = (item.decode_body(Signed[KeyRotation]).message for item in requests if item.path == MEMBER_KEY_PATH)
+    for subject, count, limit in (
+        ("changes", len(requests), MAX_STORED_CHANGE_COUNT),
+        (f"key rotations of {name!r}", sum(item.name == name for item in rotations), MAX_STORED_ROTATION_COUNT),
+    ):
+        if count >= limit:
+            message = f"{count} {subject} wait for the next opening, the limit; repeat the rotation in the next round"
+            raise RefusalError(Reason.CONFLICT, message)
+
+
+def _is_change_applied(previous: Member | None, member: Member, stored: Member | None) -> bool:
+    """Only a new invitation identifies a write after later ones, such as the member's join."""
+    is_new_invitation = member.invitation_hash not in (None, previous and previous.invitation_hash)
+    return stored == member or (is_new_invitation and has_enrollment(stored, member))
 
 
 def _check_site_counts(members: Collection[Member]) -> None:
