@@ -55,6 +55,7 @@ async def test_slow_body_gets_interim_replies(monkeypatch, handler):
     monkeypatch.setattr(recovery_routes, "_get_needs", AsyncMock(return_value=RecoveryNeeds(1, (weights,))))
     call = Mock(request=Mock(content_length=1, headers=build_interim_headers(1), match_info={"digest": weights.digest}))
     call.context.recovery_uploads = UploadPermits()
+    call.context.ledger.log.state.is_serving = False
     call.request.transport.is_closing.return_value = False
     call.request.transport.write.side_effect = lambda _: has_replied.set()
     call.read_body = call.read_message = read_body

@@ -1,5 +1,6 @@
 """One authenticated request, with bounded reads of its parameters and body."""
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from coframe.protocol.members import READER_ROLES, Member, Role
 from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
 MAX_MESSAGE_SIZE = 16 << 10
+MAX_INLINE_HASH_SIZE = 1 << 20  # A larger body is hashed in a thread.
 MIN_BODY_BYTES_PER_S = 2000  # The mean after ``BODY_IDLE_TIMEOUT_S``. It bounds a body's total time.
 _COUNT_PATTERN = re.compile(r"[0-9]{1,15}")
 
@@ -81,9 +83,11 @@ class Call:
                     f"{source.received_size} bytes of the request body arrived in {source.wait_s:.0f} s; "
                     f"the minimum is {MIN_BODY_BYTES_PER_S} bytes a second after {BODY_IDLE_TIMEOUT_S:g} s"
                 )
+        is_small = len(body) <= MAX_INLINE_HASH_SIZE
+        actual_hash = hash_bytes(body) if is_small else await asyncio.to_thread(hash_bytes, body)
         if self.check_caller is not None:
             await self.check_caller()
-        if (actual_hash := hash_bytes(body)) != expected_hash:
+        if actual_hash != expected_hash:
             message = f"the body has hash {actual_hash}, but the Authorization header signs {expected_hash}"
             raise RefusalError(Reason.UNAUTHENTICATED, message)
         return body
@@ -124,7 +128,7 @@ class Route:
     """``handler`` returns a response, or a message to send as JSON.
 
     Outside ``SERVING_STATE`` the caller may be a former member. So only a route that a recovery needs has other
-    ``states``, and it neither serves a site's data nor makes a change that the adopted log cannot void.
+    ``states``, and it neither serves a delta or a report nor makes a change that the adopted log cannot void.
     """
 
     method: str

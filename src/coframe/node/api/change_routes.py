@@ -56,7 +56,7 @@ async def adopt_state(call: Call, _: Member) -> ChangeProof:
     signed, context = await call.read_message(Signed[Adoption]), call.context
     await context.runtime.key_store.refresh_keys()
     trust_root = context.runtime.keys.trust_root
-    if (adoption := trust_root.verify_root_message(signed)).trust_version != trust_root.trust_version:
+    if (adoption := trust_root.verify_root_request(signed)).trust_version != trust_root.trust_version:
         message = f"the adoption is for key set {adoption.trust_version}, but the pool has {trust_root.trust_version}"
         raise RefusalError(Reason.CONFLICT, message)
     return await adopt_stored_state(context.runtime.metadata, context.ledger, context.records, adoption.request_hash)

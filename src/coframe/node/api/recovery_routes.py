@@ -9,6 +9,7 @@ from coframe.concurrency.timing import FAILOVER_S
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.log_routes import may_lack_log, require_witness
+from coframe.node.api.log_uploads import decode_entries, split_segment
 from coframe.node.recovery.chain_plan import extend_unlogged_head, is_unlogged_sibling
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import (
@@ -66,19 +67,20 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
     context, log = call.context, call.context.ledger.log
     state = log.state
     # A log that sites have witnessed is superseded only in a later epoch, which an enrolled witness reports too.
-    if member is None and state.is_serving and state.mode.epoch.era > 0:
+    if state.is_serving and state.mode.epoch.era > 0:
         return
 
     async def receive_log() -> None:
         async with _admit_upload(call, member):
             if log.state.tail != state.tail and not state.is_serving:
                 return  # The caller reports again, and learns whether its log is still the later one.
-            segment = await call.read_message(LogSegment, MAX_SEGMENT_SIZE)
-            if not log.state.tail.is_behind(segment.head.message.position):
+            signed, encoded_entries = split_segment(await call.read_body(MAX_SEGMENT_SIZE))
+            if not log.state.tail.is_behind(signed.message.position):
                 return
-            context.runtime.keys.trust_root.verify_witness_message(segment.head, may_lack_log(log.state))
+            head = context.runtime.keys.trust_root.verify_witness_message(signed, may_lack_log(log.state))
+            segment = LogSegment(signed, await asyncio.to_thread(decode_entries, encoded_entries, head))
             try:
-                check_segment(segment, context.runtime.identity.pool_id)
+                await asyncio.to_thread(check_segment, segment, context.runtime.identity.pool_id)
             except IntegrityError as error:
                 raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
             if not any(entry.is_snapshot for entry in segment.entries):
@@ -113,6 +115,7 @@ async def upload_headers(call: Call, member: Member) -> None:
                 if signed.message.number >= first_revision and signed.message != head and key not in known_keys:
                     # A key that was revoked since may have signed it. The hash chain decides whether it is used.
                     records[key] = encode_message(context.runtime.keys.trust_root.verify_stored_message(signed))
+                    await asyncio.sleep(0)  # A header may have 32 signatures.
             is_outdated = head is not None and (
                 extend_unlogged_head(head, (item.message for item in headers)) != head
                 or any(is_unlogged_sibling(item.message, head) for item in headers)
@@ -195,7 +198,7 @@ async def get_discontinuity(call: Call, _: Member) -> Discontinuity:
 
 async def put_discontinuity(call: Call, _: Member) -> None:
     signed, log = await call.read_message(Signed[Discontinuity]), call.context.ledger.log
-    discontinuity = call.context.runtime.keys.trust_root.verify_root_message(signed)
+    discontinuity = call.context.runtime.keys.trust_root.verify_root_request(signed)
     while True:
         state, plan = await _plan_discontinuity(call)
         if discontinuity in (item.message for item in state.tail.discontinuities):

@@ -15,8 +15,9 @@ from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.key_changes import KeyRequest, KeyStatus
 from coframe.protocol.key_offers import KeyOffer, sign_offer
+from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signed, Signer
-from coframe.protocol.trust import RootStatement, TrustChain, TrustRoot
+from coframe.protocol.trust import RootStatement, TrustChain, TrustRoot, require_bare_envelope
 from coframe.storage.metadata import MetadataStore
 
 KEY_PREFIX = "keys/"
@@ -48,6 +49,7 @@ class KeyStore:
     def __init__(self, directory: NodeDirectory, node_index: int, metadata: MetadataStore, keys: NodeKeys) -> None:
         self._directory, self._node_index, self._metadata, self.keys = directory, node_index, metadata, keys
         self._lock = asyncio.Lock()
+        self._certified: PrivateKeys | None = None  # As of the last read of the key files.
 
     async def run(self) -> None:
         while True:
@@ -79,7 +81,14 @@ class KeyStore:
 
     async def apply_chain(self, trust_root: TrustRoot, request_id: str | None) -> KeyOffer | None:
         key_set = trust_root.chain.key_set.message if trust_root.chain else None
-        local = await asyncio.to_thread(update_node_keys, self._directory, self._node_index, key_set, request_id)
+        try:
+            local = await asyncio.to_thread(update_node_keys, self._directory, self._node_index, key_set, request_id)
+        except OSError:
+            if key_set is not None:  # The chain's revocations apply also while the key files are unreadable.
+                is_kept = self._certified and self._certified.public_keys == key_set.get_node_keys(self._node_index)
+                self.keys.adopt_keys(trust_root, self._certified if is_kept else None)
+            raise
+        self._certified = local.certified
         if trust_root.chain is not None:
             secrets = self.keys.adopt_keys(trust_root, local.certified)
             try:
@@ -97,6 +106,7 @@ class KeyStore:
 
     async def adopt_chain(self, chain: TrustChain, is_confirmed: bool) -> None:
         """Verify and store ``chain``, unless the pool's is not older. A first chain needs ``is_confirmed``."""
+        require_bare_envelope(chain, chain.strip_envelopes())
         while chain.trust_version > self.keys.trust_root.trust_version:
             records = await self.refresh_keys()
             current = self.keys.trust_root
@@ -129,7 +139,7 @@ class KeyStore:
 
 @asynccontextmanager
 async def open_key_store(directory: NodeDirectory, node_index: int, metadata: MetadataStore) -> AsyncIterator[KeyStore]:
-    """Keep the store's ``keys`` current while the context is open."""
+    """Keep the store's ``keys`` current while the context is open. An error that ends the updates is raised from it."""
     chain = read_trust_chain(directory) or _decode_chain(await metadata.get(CHAIN_KEY))
     directory_id = directory.load_pool_record().identity.pool_id
     if chain is not None and not chain.has_directory_id(directory_id):
@@ -140,9 +150,20 @@ async def open_key_store(directory: NodeDirectory, node_index: int, metadata: Me
     keys = NodeKeys(shared_key if pool_id == directory_id else None, pool_id)
     store = KeyStore(directory, node_index, metadata, keys)
     await store.apply_chain(TrustRoot.from_confirmed_chain(pool_id, chain), None)
-    task = asyncio.create_task(store.run())
+    task, owner = asyncio.create_task(store.run()), asyncio.current_task()
+
+    def cancel_owner(_: object) -> None:
+        if owner is not None:
+            owner.cancel()
+
+    task.add_done_callback(
+        cancel_owner
+    )  # Otherwise the process would serve on, and accept keys that are revoked later.
     try:
         yield store
     finally:
+        task.remove_done_callback(cancel_owner)
         task.cancel()
         await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
