@@ -196,7 +196,9 @@ def test_second_administrator_approves_a_reader_a_looser_gate_and_the_end_of_app
         pool.run_command("require-approval", "on")
     second = pool.add_member("ops2", "--role", "administrator")
     assert "Enroll a third" in pool.run_command("require-approval", "on")
-    pool.add_member("site")
+    proposal_id = propose_change(pool, "enroll", "site", "--output-directory", pool.directory / "site")
+    pool.run_command("approve", proposal_id, member_directory=second)
+    join_member(pool, "site")
     pool.add_member("monitor", "--role", "viewer")
     pool.run_command("configure", "--set=gates.residual_limit=0.5", "--set=rounds.deadline_s=200")
 

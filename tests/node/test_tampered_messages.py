@@ -159,7 +159,7 @@ async def prepare_log(node):
     entry = replace(previous, index=previous.index + 1, previous_hash=hash_message(previous), is_snapshot=False)
     head = sign_as_node(node, LogHead(node.pool_id, entry.epoch, entry.index, hash_message(entry), 0))
     await enter_state(node, "recovering")
-    return Case(OTHER_KEY, "POST", LOG_UPLOAD_PATH, LogSegment(head, (previous, entry)), False)
+    return Case(OTHER_KEY, "POST", LOG_UPLOAD_PATH, LogSegment(head, (previous, entry)), False, True)
 
 
 async def prepare_headers(node):
