@@ -13,6 +13,7 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import PreRevertState, RoundReport
 from coframe.replay.bundle import Bundle
@@ -107,16 +108,17 @@ def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: Bloc
     bundle = Bundle(pool.directory / "bundle")
     previous, report = (bundle.read_report(result.message) for result in bundle.results[:2])
     config = decode_message(bundle.read_blob(report.record.config), PoolConfig)
+    roster = decode_message(bundle.read_blob(report.record.roster), Roster)
     report, history = replace(report, shares=UNSET), GateHistory(rate_halving_count=1)
     previous = replace(previous, best_revision=1, review=replace(previous.review, history=history))
     record = replace(report.record, best_revision=1, history=history)
-    check_succession(bundle.history, replace(report, record=record), previous, config)
+    check_succession(bundle.history, replace(report, record=record), previous, config, roster)
     changes = {"previous_update": UNSET, "history": GateHistory(), "best_revision": 1}
     if dropped == "best_revision":
         previous = replace(previous, best_revision=0)
     record = replace(record, **{dropped: changes[dropped]})
     with pytest.raises(IntegrityError, match=r"^the (previous update|history of the gates|best revision)"):
-        check_succession(bundle.history, replace(report, record=record), previous, config)
+        check_succession(bundle.history, replace(report, record=record), previous, config, roster)
 
 
 def test_site_replay_finds_dropped_momentum(pool: BlockingPool, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -21,6 +21,8 @@ from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_report
 from coframe.replay.verification import replay_bundle, replay_pool
+from coframe.site.enrollment import join_pool
+from coframe.site.invitations import load_invitation
 from coframe.storage.blobs.directory import get_submission_directory
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
@@ -101,7 +103,7 @@ def test_absent_site_is_filled_until_a_revert_or_its_revocation(reports: dict[in
     assert reports[3].list_fill_blobs()[0] == reports[1].submissions[-1].payload
     assert (reports[4].shares, reports[4].record.shares_hash) == (UNSET, UNSET)
     assert reports[5].list_fill_blobs()[0] == reports[4].submissions[-1].payload
-    assert reports[6].get_omitted_sites() == ("west",)
+    assert list(reports[6].shares.sites) == list(PRESENT)
     assert list(reports[6].get_next_history().shares.sites) == list(PRESENT)
 
 
@@ -149,7 +151,30 @@ def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:
         report = pool.run_round(PRESENT)
         assert (report.skip, report.get_omitted_sites(), report.review.fill_weights) == (None, ("west",), UNSET)
         summary = pool.call_api(lambda client: replay_pool(client, 1, first_round=2))
-        assert summary.unchecked == ("that round 2 could not read the reference delta of 'west'",)
+        assert summary.unchecked == ("that round 2 could not read or align the reference delta of 'west'",)
+
+
+def test_site_that_was_revoked_during_an_aborted_round_has_no_fill(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_open_definition()) as pool:
+        run_first_round(pool)
+        pool.run_command("revoke", "west")
+        pool.open_round()
+        pool.run_command("abort")
+        pool.run_command("reinstate", "west")
+        report = pool.run_round(PRESENT)
+        assert (report.skip, report.review.fill_weights, list(report.shares.sites)) == (None, UNSET, list(PRESENT))
+        assert pool.call_api(lambda client: replay_pool(client, 1)).head_hash == hash_message(report.revision)
+
+
+def test_delta_of_a_key_that_was_reissued_between_two_rounds_is_no_fill(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_open_definition()) as pool:
+        run_first_round(pool)
+        (enrollment,) = pool.run_json_command("enroll", "--output-directory", tmp_path / "new", "--reissue", "west")
+        pool.run_coroutine(join_pool(tmp_path / "new west", load_invitation(Path(enrollment["invitation"]))))
+        pool.open_site("new west", tmp_path / "new west")
+        report = pool.run_round(PRESENT)
+        assert (report.skip, report.review.fill_weights, report.get_omitted_sites()) == (None, UNSET, ("west",))
+        assert pool.call_api(lambda client: replay_pool(client, 1)).unchecked == ()
 
 
 def test_retention_keeps_a_reference_while_a_retained_round_reads_it(tmp_path: Path) -> None:

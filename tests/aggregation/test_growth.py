@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PoolAssets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import measure_held_out_ratios
-from coframe.formats.base_weights import load_conversion
+from coframe.formats.base_weights import list_converted_weights, load_conversion
 from coframe.formats.growth import derive_revision_config, fit_assets, grow_config
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights
@@ -63,6 +63,23 @@ async def test_growth_between_two_attempts_to_open_a_round_gets_its_own_conversi
         record = replace(RECORD_2, config=describe_blob(BlobKind.RECORD, 0, encode_message(config)))
         converted = await converter.convert_record(record, config, base, base)
         assert converted.base_weights.size == 4 * get_parameter_count(config.model)
+
+
+@pytest.mark.parametrize(("format_version", "expected_best"), [(5, 2), (6, 1)])
+async def test_growth_keeps_the_best_revision(format_version, expected_best):
+    contents = {1: WEIGHTS, 2: initialize_weights(MODEL, 2)}
+    best, base = (SimpleNamespace(number=key, **vars(describe_revision(value))) for key, value in contents.items())
+    stored = {revision.weights: contents[revision.number].tobytes() for revision in (best, base)}
+    blobs = SimpleNamespace(get=AsyncMock(side_effect=stored.get), put=AsyncMock(side_effect=stored.__setitem__))
+    runtime = SimpleNamespace(blobs=blobs, genesis=None, settings=SimpleNamespace(evaluator_thread_count=1))
+    config = replace(TWICE_GROWN, version=format_version)
+    record = await BaseConverter(runtime).convert_record(replace(RECORD_2, base_revision=2), config, base, best)
+    assert record.best_revision == expected_best
+    assert stored[record.base_weights] == await convert_weights(contents[2])
+    assert stored[record.best_weights] == await convert_weights(contents[expected_best])
+    signed = {revision.number: SimpleNamespace(message=revision) for revision in (best, base)}
+    converted = {revision.number: blob for revision, blob in list_converted_weights(record, signed, config)}
+    assert converted == {2: record.base_weights, expected_best: record.best_weights}
 
 
 async def test_conversion_keeps_its_bits():

@@ -196,3 +196,14 @@ def test_fill_terms_sum_to_the_same_bits_in_any_order(definition):
             )
         sums.append(add_packed_sums(stripe, split_export(stripe, fills.export_stripe(stripe), [stripe])))
     assert sums[0].any() and np.array_equal(*sums)
+
+
+def test_regression_halves_only_the_shares_of_sites_that_have_left(model):
+    for _ in range(rules.GRACE_ROUND_COUNT):
+        model.run_round(dict.fromkeys(SITES[1:], FULL_WEIGHT))
+    mean, history = model.shares.means[-1], GateHistory(shares=model.shares)
+    share = model.shares.sites[SITES[-1]]
+    accepted = {SITES[-1]: rules.AcceptedDelta(share.payload, Measurements(0, 0, 0, 0, gate_weight=FULL_WEIGHT))}
+    steady, regressed = (rules.update_shares(model.config, history, accepted, mean, (), flag) for flag in (False, True))
+    assert regressed.sites.pop(SITES[0]).weight == steady.sites.pop(SITES[0]).weight // 2
+    assert regressed == steady

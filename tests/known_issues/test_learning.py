@@ -106,7 +106,6 @@ def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(
     assert weights[-1] / weights[:-1].mean() > 0.75
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fills repeat the last delta of a site that left")
 def test_steady_shares_keep_nine_tenths_of_the_improvement_while_sites_leave_and_join(definition, sites):
     round_count, generator = 20, np.random.default_rng(0)
     memberships = [range(4)] * 3 + [range(round_count + 1)] * 8 + [range(5, round_count + 1)] * 3

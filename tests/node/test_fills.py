@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import random
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -19,7 +19,7 @@ from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Slot, list_submissions
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Measurements
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
@@ -213,3 +213,14 @@ async def test_each_timeout_of_a_reference_doubles_its_next_timeout(federation, 
         with pytest.raises(UnavailableError):
             await region.nodes[0]._find_blob(payload)
     assert [timeout_s / timeouts_s[0] for timeout_s in timeouts_s] == [1, 2, 4]
+
+
+@pytest.mark.parametrize(("format_version", "is_omitted"), [(5, False), (6, True)])
+async def test_reference_above_a_lowered_residual_limit_is_omitted(federation, format_version, is_omitted):
+    gates = replace(federation.config.gates, residual_limit=0)
+    federation.config = replace(federation.config, gates=gates, version=format_version)
+    region = Region(federation, (0,))
+    accepted = select_accepted_sites(region, SITE_COUNT - 1)
+    assert await region.nodes[0].find_lost_sites(accepted) == region.sites[-1:] * is_omitted
+    with pytest.raises(IntegrityError, match="residual of a reference delta") if is_omitted else nullcontext():
+        await region.check_sealed_fills()

@@ -54,14 +54,14 @@ def test_disclosing_recipe_needs_consent(model, recipe, expected, consent):
         (ModelConfig(1088, 16, 128, Architecture()), "feature_width is 1088, expected at most 1024"),
     ],
 )
-def test_network_beyond_the_measured_range_needs_consent_or_a_trial(model, expected, format_version):
+def test_network_beyond_the_measured_range_needs_consent_also_in_a_trial(model, expected, format_version):
     config = create_open_config(model, Recipe(), format_version=format_version)
     with pytest.raises(DisclosureError, match=f"{expected}.*allow_any_network = true"):
         check_round_disclosure(config, 10, POLICY)
     check_round_disclosure(config, 10, replace(POLICY, allow_any_network=True))
-    check_round_disclosure(config, 10, replace(POLICY, min_transition_count=0))
-    with pytest.raises(DisclosureError, match="allow_any_network"):
-        check_round_disclosure(config, 10, replace(POLICY, min_transition_count=32_000))
+    for count in (0, 32_000):
+        with pytest.raises(DisclosureError, match="allow_any_network"):
+            check_round_disclosure(config, 10, replace(POLICY, min_transition_count=count))
 
 
 @pytest.mark.parametrize(

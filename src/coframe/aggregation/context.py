@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.gates import check_frame, compute_reputation
+from coframe.aggregation.gates import check_frame, compute_reputation, describe_excess
 from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
 from coframe.aggregation.interfaces import AppliedRevision, DeltaGates, GatedDelta, References, RevisionCheck
 from coframe.aggregation.interfaces import FinishedRevision as FinishedRevision
@@ -55,8 +55,9 @@ from coframe.model.rounding import DeltaLayer
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
-from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview
+from coframe.protocol.members import Roster
 from coframe.protocol.organizations import divide_weight, merge_votes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import (
@@ -294,8 +295,15 @@ class RoundContext:
         fill_weights = self._compute_fill_weights(accepted, omitted_sites, total_weight)
         return list_fill_terms(self.config.gates, self.record, fill_weights)
 
+    def check_reference(self, payload: Bytes) -> Refusal | None:
+        """Return why the round must omit the reference delta ``payload``, or None if it can combine it."""
+        return self._align_reference(payload)[0]
+
     def add_fill_term(self, term: FillTerm, content: Bytes, fills: PartialSum | None, thread_count: int = 1) -> int:
-        """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition."""
+        """Add ``term``, whose blob has ``content``, to ``fills``. Return the checksum of the addition.
+
+        Raises ``IntegrityError`` for a reference delta that ``check_reference`` refuses.
+        """
         thread_count = self._limit_thread_count(thread_count)
         excess_bits = max(0, abs(term.factor).bit_length() - FACTOR_BITS)
         factor, shift = (
@@ -304,7 +312,9 @@ class RoundContext:
         )
         contribution = Contribution((), factor, max(0, shift), self._checksum_key, -1 if term.factor < 0 else 1)
         if term.blob.kind is BlobKind.SUBMISSION:
-            layers = self._align_payload(content, thread_count)
+            refusal, layers = self._align_reference(content, thread_count)
+            if refusal is not None:
+                raise IntegrityError(refusal.message)
         elif term.blob == self.record.base_weights:
             layers = [DeltaLayer(np.frombuffer(content, "<i4"))]
         else:
@@ -427,19 +437,26 @@ class RoundContext:
         update: BlobRef | None,
         metrics: RoundMetrics | None,
         omitted_sites: Collection[str] = (),
+        roster: Roster | None = None,
     ) -> RoundReview | UnsetType:
-        """Add the round's fills to ``review``, and the next shares if the round published ``update``."""
+        """Add the round's fills to ``review``, and the next shares if the round published ``update``.
+
+        ``roster`` binds each new reference delta to its site's key. A simulation has none.
+        """
         if review is UNSET or metrics is None or not self.rules.has_steady_shares:
             return review
         fill_weights, history = self._compute_fill_weights(accepted, omitted_sites), review.history
         if update is not None:
             step = self.compute_outer_step(metrics.total_weight)
             mean = describe_mean(self.config.gates, self.record, update, step, metrics)
+            keys = roster.public_keys if roster and self.rules.checks_references else {}
             deltas = {
-                entry.participant: AcceptedDelta(entry.payload, measured)
+                entry.participant: AcceptedDelta(entry.payload, measured, keys.get(entry.participant, UNSET))
                 for entry, measured in zip(accepted, _list_measurements(accepted), strict=True)
             }
-            history = replace(history, shares=update_shares(self.config, history, deltas, mean, omitted_sites))
+            has_regressed = self.rules.ends_harmful_fills and (metrics.regression or 0) > 0
+            shares = update_shares(self.config, history, deltas, mean, omitted_sites, has_regressed)
+            history = replace(history, shares=shares)
         return replace(
             review, history=history, fill_weights=fill_weights or UNSET, omitted_sites=tuple(omitted_sites) or UNSET
         )
@@ -501,8 +518,13 @@ class RoundContext:
         pairs = map_in_threads(correct_delta, range(len(capped)), self._limit_thread_count(_PUBLICATION_THREAD_COUNT))
         return [correction for pair in pairs for correction in pair]
 
-    def _align_payload(self, payload: Bytes, thread_count: int = 1) -> DeltaLayers:
-        return self._gates.align_delta(*self._decode_payload(payload, thread_count))[1]
+    def _align_reference(self, payload: Bytes, thread_count: int = 1) -> tuple[Refusal | None, DeltaLayers]:
+        """The residual rises as the base moves away from the delta, and the limit can have been lowered since."""
+        alignment, layers = self._gates.align_delta(*self._decode_payload(payload, thread_count))
+        if not self.rules.checks_references or alignment.residual <= (limit := self.config.gates.residual_limit):
+            return None, layers
+        message = describe_excess("the alignment residual of a reference delta", alignment.residual, limit)
+        return Refusal(Reason.RESIDUAL_LIMIT, message), layers
 
     def _add_payload(
         self,
@@ -514,7 +536,7 @@ class RoundContext:
         thread_count: int = 1,
     ) -> DeltaLayers:
         """Return the aligned delta. Raises ``IntegrityError`` unless it has the checksum in ``measurements``."""
-        layers = self._align_payload(payload, thread_count)
+        _, layers = self._gates.align_delta(*self._decode_payload(payload, thread_count))
         checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum, thread_count)
         if checksum != measurements.checksum:
             raise IntegrityError(

@@ -22,9 +22,11 @@ from coframe.protocol.gate_config import (
     RoundMetrics,
     RoundReview,
 )
+from coframe.protocol.members import Roster
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.rounds import Revision, RoundRecord, Verdict
+from coframe.protocol.site_shares import SiteShares
 
 Weights = NDArray[np.int32]
 Verdicts = Mapping[str, Verdict]
@@ -53,6 +55,9 @@ class CombiningRules:
     has_steady_shares: bool = False
     centers_frames: bool = False  # Whether sites train on, and use the revisions with, centered frames.
     allows_growth: bool = False  # Whether a round can have a wider model than its base revision.
+    keeps_best_after_growth: bool = False  # Whether the best revision is widened too, and not replaced by the base.
+    ends_harmful_fills: bool = False  # Whether a regression halves the shares of the sites that have left.
+    checks_references: bool = False  # Whether a reference delta is bound to its site's key, and to the residual limit.
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
         return payload.get_payload_size(model, recipe, self.get_probe_count(model))
@@ -78,6 +83,12 @@ class CombiningRules:
         if self.allows_growth and published.weights.size != record.base_weights.size:
             return UNSET
         return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
+
+    def select_roster_shares(self, shares: SiteShares | UnsetType, roster: Roster) -> SiteShares | UnsetType:
+        """Return the shares with which a round opens. A site loses its share also if that round publishes nothing."""
+        if shares is UNSET or not self.checks_references:
+            return shares
+        return shares.with_sites({site: share for site, share in shares.sites.items() if site in roster.public_keys})
 
     def review_result(
         self,

@@ -42,6 +42,7 @@ MIN_FILL_WEIGHT = 4  # A smaller fill is not worth reading a payload.
 class AcceptedDelta(NamedTuple):
     payload: BlobRef
     measurements: Measurements
+    public_key: str | UnsetType = UNSET
 
 
 class FillTerm(NamedTuple):
@@ -126,20 +127,27 @@ def describe_mean(
 
 def _update_present_share(share: SiteShare | None, delta: AcceptedDelta, rate: int) -> SiteShare:
     """The gates gave each reference delta at least half of the weight with which it can count again."""
-    payload, measured = delta
+    payload, measured, public_key = delta
     gate_weight = (measured.gate_weight or 0) << WEIGHT_BITS
     if share is None:
-        return SiteShare(gate_weight * rate // FULL_WEIGHT, 1, 0, payload, measured.clip)
+        return SiteShare(gate_weight * rate // FULL_WEIGHT, 1, 0, payload, measured.clip, public_key)
     weight = share.weight + (gate_weight - share.weight) * rate // FULL_WEIGHT
     if payload.round_number - share.payload.round_number >= MAX_REFERENCE_AGE:
         weight = min(weight, gate_weight)
     share = replace(share, weight=weight, accepted_count=share.accepted_count + 1, missed_count=0)
-    return replace(share, payload=payload, clip=measured.clip) if 2 * gate_weight >= weight else share
+    return _replace_reference(share, delta) if 2 * gate_weight >= weight else share
 
 
-def _update_absent_share(share: SiteShare, remaining_count: int) -> SiteShare:
-    loss = share.weight // remaining_count if share.missed_count >= GRACE_ROUND_COUNT else 0
-    return replace(share, weight=share.weight - loss, missed_count=share.missed_count + 1)
+def _replace_reference(share: SiteShare, delta: AcceptedDelta) -> SiteShare:
+    return replace(share, payload=delta.payload, clip=delta.measurements.clip, public_key=delta.public_key)
+
+
+def _update_absent_share(share: SiteShare, remaining_count: int, has_regressed: bool) -> SiteShare:
+    """A fill repeats the noise of one delta, which adds up. So a slow fade lasts only while the model gets no worse."""
+    weight = share.weight
+    if share.missed_count >= GRACE_ROUND_COUNT:
+        weight = (weight - weight // remaining_count) // (2 if has_regressed else 1)
+    return replace(share, weight=weight, missed_count=share.missed_count + 1)
 
 
 def update_shares(
@@ -148,6 +156,7 @@ def update_shares(
     accepted: Mapping[str, AcceptedDelta],
     mean: RoundMean,
     omitted_sites: Collection[str],
+    has_regressed: bool = False,
 ) -> SiteShares | UnsetType:
     """Return the state after a published round. It drops the references of ``omitted_sites``.
 
@@ -163,14 +172,12 @@ def update_shares(
     for site, share in shares.sites.items():
         remaining_count = share.payload.round_number + MAX_REFERENCE_AGE - mean.update.round_number
         if site not in accepted and site not in omitted_sites and remaining_count > 0:
-            sites[site] = _update_absent_share(share, remaining_count)
+            sites[site] = _update_absent_share(share, remaining_count, has_regressed)
     for site, delta in accepted.items():
         sites[site] = _update_present_share(shares.sites.get(site), delta, shares.rate)
         if site in omitted_sites:
             weight = min(sites[site].weight, (delta.measurements.gate_weight or 0) << WEIGHT_BITS)
-            sites[site] = replace(sites[site], weight=weight, payload=delta.payload, clip=delta.measurements.clip)
-    round_numbers = {share.payload.round_number for share in sites.values()}
-    means = tuple(entry for entry in (*shares.means, mean) if entry.update.round_number in round_numbers)
+            sites[site] = _replace_reference(replace(sites[site], weight=weight), delta)
     # Sites that join together mask each other, so a pool of mostly new sites adapts quickly.
     horizon = min(1 + statistics.median_low(sites[site].accepted_count for site in accepted), MAX_HORIZON)
-    return SiteShares(shares.config_hash, FULL_WEIGHT // horizon, dict(sorted(sites.items())), means)
+    return replace(shares, rate=FULL_WEIGHT // horizon, means=(*shares.means, mean)).with_sites(sites)

@@ -1,9 +1,11 @@
 """The state that keeps each site's share of the revisions steady. It is as confidential as the deltas."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated
 
 import msgspec
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, PositiveCount
@@ -27,6 +29,7 @@ class SiteShare(Message, frozen=True):
     missed_count: Count  # Published rounds since the latest of them.
     payload: BlobRef  # Of the reference delta.
     clip: Annotated[int, msgspec.Meta(ge=0, le=1 << 16)]  # Q16, of the reference delta.
+    public_key: Digest | UnsetType = UNSET  # Version 6. The site's, in the round of the reference delta.
 
 
 class SiteShares(HashedMessage, frozen=True):
@@ -44,8 +47,19 @@ class SiteShares(HashedMessage, frozen=True):
         return next(mean for mean in self.means if mean.update.round_number == round_number)
 
     def list_removed_sites(self, roster: Roster) -> list[str]:
-        """No delta of a revoked or suspended site counts again."""
-        return [site for site in self.sites if site not in roster.public_keys]
+        """No delta of a revoked or suspended site, or of a replaced key, counts again."""
+        keys = roster.public_keys
+        return [
+            site
+            for site, share in self.sites.items()
+            if site not in keys or share.public_key not in (UNSET, keys[site])
+        ]
+
+    def with_sites(self, sites: Mapping[str, SiteShare]) -> "SiteShares":
+        """Return the shares of ``sites``, without the means that none of their reference deltas needs."""
+        round_numbers = {share.payload.round_number for share in sites.values()}
+        means = tuple(mean for mean in self.means if mean.update.round_number in round_numbers)
+        return replace(self, sites=dict(sorted(sites.items())), means=means)
 
     def list_blobs(self, sites: Iterable[str]) -> list[BlobRef]:
         """Return what the fills of ``sites`` are computed from."""

@@ -10,7 +10,7 @@ from typing import Literal, TypeVar
 
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
-from coframe.formats.base_weights import needs_conversion
+from coframe.formats.base_weights import list_converted_weights
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, HashedMessage, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -134,11 +134,11 @@ async def export_bundle(
         return decode_message(get_blob_path(directory, blob).read_bytes(), message_type)
 
     async def list_indirect_blobs(record: RoundRecord) -> list[BlobRef]:
-        config, base = await save_message(record.config, PoolConfig), history.revisions[record.base_revision].message
-        if not needs_conversion(base, config):
+        config = await save_message(record.config, PoolConfig)
+        if not (converted := list_converted_weights(record, history.revisions, config)):
             return config.list_blobs()
         genesis_config = await save_message(history.revisions[0].message.config, PoolConfig)
-        return [*config.list_blobs(), base.weights, genesis_config.assets]
+        return [*config.list_blobs(), *(revision.weights for revision, _ in converted), genesis_config.assets]
 
     await map_concurrently(save_blob, list_genesis_blobs(history), DOWNLOAD_CONCURRENCY)
     for index, result in enumerate(history.results):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.shares import select_shares
 from coframe.formats import get_round_format
-from coframe.formats.base_weights import needs_conversion
+from coframe.formats.base_weights import is_best_replaced, needs_conversion
 from coframe.protocol.challenges import derive_challenge_key
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -101,15 +101,19 @@ def check_record(
     ):
         if number > parent.number:
             raise IntegrityError(f"the {name} revision is {number}, expected at most the parent, {parent.number}")
-        revision = _get_revision(history, number)
-        is_converted = number == record.base_revision and needs_conversion(revision, config)  # The caller checks it.
-        require_equal(f"the {name} weights blob", weights, record.base_weights if is_converted else revision.weights)
+        if not needs_conversion(revision := _get_revision(history, number), config):  # The caller checks a conversion.
+            require_equal(f"the {name} weights blob", weights, revision.weights)
+    best = _get_revision(history, record.best_revision)
+    if is_best_replaced(_get_revision(history, record.base_revision), best, config):
+        require_equal("the best revision after a conversion", record.best_revision, record.base_revision)
+    if record.best_revision == record.base_revision:
+        require_equal("the best weights blob", record.best_weights, record.base_weights)
     if config.rounds.quorum_percent is UNSET or record.quorum < config.rounds.quorum:  # Else it needs the roster.
         require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
     require_equal("the challenge key", record.challenge_key, derive_challenge_key(record.version, secret))
-    _check_revert(record, parent, _get_revision(history, record.best_revision))
+    _check_revert(record, parent, best)
 
 
 def _check_revert(record: RoundRecord, parent: Revision, best: Revision) -> None:
@@ -162,7 +166,7 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
 
 
 def check_succession(
-    history: PoolHistory, report: RoundReport, previous: RoundReport | None, config: PoolConfig
+    history: PoolHistory, report: RoundReport, previous: RoundReport | None, config: PoolConfig, roster: Roster
 ) -> None:
     """Check what a round carries over. ``previous`` is None for the first round of the history."""
     record = report.record
@@ -173,13 +177,10 @@ def check_succession(
         require_equal("the best revision after a revert", record.best_revision, record.base_revision)
     if not may_serve_revert(record):
         best = _get_revision(history, previous.best_revision if previous else 0)
-        # The base replaces the best revision if either has the model of format version 1.
-        has_old_model = any(
-            needs_conversion(item, config) for item in (best, _get_revision(history, record.base_revision))
-        )
-        if not (has_old_model and record.best_revision == record.base_revision):
+        is_replaced = is_best_replaced(_get_revision(history, record.base_revision), best, config)
+        if not (is_replaced and record.best_revision == record.base_revision):
             require_equal("the best revision", record.best_revision, best.number)
-    _check_gate_history(report.get_private_record(), previous, config)
+    _check_gate_history(report.get_private_record(), previous, config, roster)
     check_previous_update(record, previous.revision if previous else None)
     standings = get_round_format(record.version).records.update_standings(
         previous.standings if previous else {},
@@ -190,9 +191,10 @@ def check_succession(
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))
 
 
-def _check_gate_history(record: RoundRecord, previous: RoundReport | None, config: PoolConfig) -> None:
+def _check_gate_history(record: RoundRecord, previous: RoundReport | None, config: PoolConfig, roster: Roster) -> None:
     actual, expected = record.get_history(), previous.get_next_history() if previous else GateHistory()
-    expected = replace(expected, shares=select_shares(config, expected))
+    rules = get_round_format(record.version).combining
+    expected = replace(expected, shares=rules.select_roster_shares(select_shares(config, expected), roster))
     if record.is_revert:
         require_equal("the state before the revert", record.before_revert, build_pre_revert_state(previous))
         if previous is not None:

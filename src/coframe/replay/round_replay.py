@@ -10,6 +10,7 @@ from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.members import Roster
 from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import (
     Refusal,
@@ -35,7 +36,7 @@ async def recompute_round(recomputer: Recomputer, report: RoundReport) -> None:
     if _check_quorum(report):
         best_revision = await _recompute_revision(recomputer, computation, report, worker_sums)
     require_equal("the next best revision", report.best_revision, best_revision)
-    _check_review(computation, report, verdicts)
+    _check_review(computation, report, verdicts, await recomputer.read_message(report.record.roster, Roster))
 
 
 async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> None:
@@ -49,7 +50,7 @@ async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> N
             update = context.rules.update_codec.halve_update(update, len(context.base_weights))
         expected = describe_blob(BlobKind.REVISION, report.record.round_number, update)
         require_equal("the update", report.revision.update, expected)
-    _check_review(computation, report, verdicts)
+    _check_review(computation, report, verdicts, None)  # A round with open deltas has no shares.
 
 
 async def recompute_verdicts(
@@ -129,13 +130,17 @@ async def _recompute_revision(
     return revision.number if finished.is_new_best else record.best_revision
 
 
-def _check_review(computation: RoundComputation, report: RoundReport, recomputed: Mapping[str, Verdict]) -> None:
+def _check_review(
+    computation: RoundComputation, report: RoundReport, recomputed: Mapping[str, Verdict], roster: Roster | None
+) -> None:
     verdicts = {entry.participant: recomputed.get(entry.participant, entry.verdict) for entry in report.submissions}
     review = get_round_format(report.record.version).combining.review_round(
         computation.context.config.gates, report.get_private_record(), verdicts, report.metrics
     )
     accepted, update = select_accepted(report.submissions), report.revision.update if report.revision else None
-    review = computation.context.review_shares(review, accepted, update, report.metrics, report.get_omitted_sites())
+    review = computation.context.review_shares(
+        review, accepted, update, report.metrics, report.get_omitted_sites(), roster
+    )
     require_equal("the review", report.review, review)
 
 

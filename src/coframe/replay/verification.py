@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec import UNSET
 
 from coframe.client.transport import PoolClient
-from coframe.formats.base_weights import load_conversion, needs_conversion
+from coframe.formats.base_weights import list_converted_weights, load_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
 from coframe.protocol.members import Roster
@@ -213,7 +213,7 @@ async def _check_records(
     roster = await recomputer.read_message(report.record.roster, Roster)
     config = await recomputer.read_message(report.record.config, PoolConfig)
     check_report(history, result, report, config)
-    check_succession(history, report, previous, config)
+    check_succession(history, report, previous, config, roster)
     check_commitments(report, roster)
     require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(roster.organization_count))
     require_equal("the report's affiliations", report.affiliations, roster.affiliations)
@@ -224,13 +224,12 @@ async def _check_records(
 async def check_base_weights(
     recomputer: Recomputer, history: PoolHistory, record: RoundRecord, config: PoolConfig
 ) -> None:
-    """Recompute the base weights if they are the conversion of a revision that predates an upgrade."""
-    base = history.revisions[record.base_revision].message
-    if needs_conversion(base, config):
-        compute_weights = await load_conversion(recomputer.read_blob, history.revisions[0].message, base, config)
+    """Recompute the base and the best weights, if they are conversions of a revision with an earlier model."""
+    for revision, converted in list_converted_weights(record, history.revisions, config):
+        compute_weights = await load_conversion(recomputer.read_blob, history.revisions[0].message, revision, config)
         weights = await recomputer.run_in_thread(partial(compute_weights, recomputer.thread_count))
         expected = describe_blob(BlobKind.REVISION, record.round_number, weights)
-        require_equal("the converted base weights", record.base_weights, expected)
+        require_equal(f"the converted weights of revision {revision.number}", converted, expected)
 
 
 def _list_unchecked_verdicts(report: RoundReport) -> list[str]:
@@ -242,7 +241,7 @@ def _list_unchecked_verdicts(report: RoundReport) -> list[str]:
 
 
 async def _check_omitted_sites(recomputer: Recomputer, report: RoundReport) -> list[str]:
-    """Return what cannot be checked: only the nodes saw that the reference delta of a site on the roster was lost."""
+    """Return what cannot be checked: why a reference delta was omitted. No bundle has its payload."""
     if report.shares is UNSET or report.metrics is None:
         return []
     removed = report.shares.list_removed_sites(await recomputer.read_message(report.record.roster, Roster))
@@ -252,5 +251,7 @@ async def _check_omitted_sites(recomputer: Recomputer, report: RoundReport) -> l
     )
     number = report.record.round_number
     return [
-        f"that round {number} could not read the reference delta of {name!r}" for name in omitted if name not in removed
+        f"that round {number} could not read or align the reference delta of {name!r}"
+        for name in omitted
+        if name not in removed
     ]

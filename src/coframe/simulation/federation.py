@@ -126,6 +126,7 @@ class Federation:
         self._payloads: dict[Measurements | None, Bytes] = {}  # Of the open round's accepted deltas.
         self._blobs: dict[BlobRef, Bytes] = {}  # Those that the shares name.
         self._update: BlobRef | None = None  # Of the latest round.
+        self._omitted_sites: list[str] = []  # Of the latest round that was combined.
         self.review = RoundReview({}, GateHistory())  # Of the latest round.
 
     @property
@@ -187,12 +188,25 @@ class Federation:
         (stripe,) = context.split_stripes(1)
         accepted = _list_accepted(verdicts)
         payloads = [self._payloads[entry.verdict.measurements] for entry in context.list_capped_deltas(accepted)]
-        terms = context.list_fill_terms(accepted)
+        self._omitted_sites = self._list_refused_references(context, accepted)
+        terms = context.list_fill_terms(accepted, self._omitted_sites)
         fills = context.create_partial_sum() if terms else None
         blobs = self._blobs | {context.record.base_weights: context.base_weights.data.cast("B")}
         for term in terms:
             context.add_fill_term(term, blobs[term.blob], fills)
         return context.combine_stripe(stripe, list(set(partial_sums)), accepted, payloads, fills)
+
+    def _list_refused_references(self, context: RoundContext, accepted: Sequence[SiteResult]) -> list[str]:
+        """An omission raises the other sites' limits, so that a further reference delta can become a term."""
+        shares, omitted_sites = context.record.get_history().shares, list[str]()
+        while shares:
+            blobs = {term.blob for term in context.list_fill_terms(accepted, omitted_sites)}
+            references = {site: share.payload for site, share in shares.sites.items() if share.payload in blobs}
+            refused = {site for site, blob in references.items() if context.check_reference(self._blobs[blob])}
+            if refused <= set(omitted_sites):
+                break
+            omitted_sites = sorted({*omitted_sites, *refused})
+        return omitted_sites
 
     def run_round(self, sites: Sequence[FederatedSite]) -> FederatedRound:
         context = self.open_round()
@@ -229,7 +243,7 @@ class Federation:
             for entry in _list_accepted(verdicts)
             if context.rules.has_steady_shares
         ]
-        review = context.review_shares(review, accepted, self._update, metrics)
+        review = context.review_shares(review, accepted, self._update, metrics, self._omitted_sites)
         shares = review and review.history.shares
         kept = [*(shares.list_blobs(shares.sites) if shares else ()), self._update]
         self._blobs = {blob: self._blobs[blob] for blob in kept if blob}

@@ -40,7 +40,7 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
     min_transition_count: Count = DEFAULT_MIN_TRANSITION_COUNT
     max_step_size: Count = Recipe().step_size  # Larger steps memorize the last batches.
     allow_relu: bool = False
-    allow_any_network: bool = False  # A trial implies it.
+    allow_any_network: bool = False
     report_errors: bool = True  # Whether administrators and auditors get each revision's held-out ratios.
     readers: tuple[str, ...] | None = None  # The accepted readers' names or public keys. None accepts any.
 
@@ -169,7 +169,7 @@ def _check_network(model: ModelConfig) -> None:
 def check_model_limits(config: PoolConfig, policy: DisclosurePolicy) -> None:
     """Raise ``DisclosureError`` if the network of ``config``, or its audit, exceeds ``policy``."""
     check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
-    if not (policy.allow_any_network or policy.is_trial):
+    if not policy.allow_any_network:
         _check_network(config.model)
 
 

@@ -26,7 +26,7 @@ def collect_model_limits(settings: SiteSettings) -> ModelLimits:
     policy = settings.disclosure
     audit_limits = {name: getattr(policy, name) for name in _AUDIT_LIMIT_NAMES}
     disk_mb = int(min(settings.max_disk_gb * 1000, MAX_INTEGER))
-    return ModelLimits(policy.allow_any_network or policy.is_trial, disk_mb, **audit_limits)
+    return ModelLimits(policy.allow_any_network, disk_mb, **audit_limits)
 
 
 def describe_exceeded_limit(config: PoolConfig, limits: ModelLimits | None) -> str | None:

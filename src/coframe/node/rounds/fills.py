@@ -195,22 +195,30 @@ class FillSum:
             raise UnavailableError(message) from error
 
     async def find_lost_sites(self, accepted: Sequence[Submission]) -> list[str]:
-        """Return the sites whose fills have a blob that is proven absent. The round publishes without them.
+        """Return the sites whose fills have a blob that is proven absent, or a delta above the residual limit.
 
-        An omission shows the site's offset and deletes its share, so the round waits for an unreadable blob.
+        The round publishes without them. An omission shows the site's offset and deletes its share, so the round waits
+        for an unreadable blob.
         """
-        round_number, tested_blobs, absent_blobs = self._context.record.round_number, set[BlobRef](), set[BlobRef]()
+        round_number, tested_blobs, omitted_blobs = self._context.record.round_number, set[BlobRef](), set[BlobRef]()
 
         async def test_blob(blob: BlobRef) -> None:
             try:
-                if await self._find_blob(blob) is None:
-                    logger.warning("reference_lost", round=round_number, blob=blob.digest)
-                    absent_blobs.add(blob)
+                content = await self._find_blob(blob)
             except UnavailableError as error:
                 logger.warning("reference_unreadable", round=round_number, error=str(error))
+                return
+            if content is None:
+                logger.warning("reference_lost", round=round_number, blob=blob.digest)
+                omitted_blobs.add(blob)
+            elif blob.kind is BlobKind.SUBMISSION:
+                async with self._memory.reserve_bytes(ADDITION_BYTES_PER_WEIGHT * len(self._context.base_weights)):
+                    if refusal := await asyncio.to_thread(self._context.check_reference, content):
+                        logger.info("reference_refused", round=round_number, blob=blob.digest, cause=refusal.message)
+                        omitted_blobs.add(blob)
 
         while shares := self._shares:
-            lost_sites = [site for site in shares.sites if not absent_blobs.isdisjoint(shares.list_blobs([site]))]
+            lost_sites = [site for site in shares.sites if not omitted_blobs.isdisjoint(shares.list_blobs([site]))]
             # An omission raises the other sites' limits, so that a fill below the minimum weight can become a term.
             terms = self._context.list_fill_terms(accepted, self.list_omitted_sites(lost_sites))
             if not (blobs := {term.blob for term in terms} - tested_blobs):

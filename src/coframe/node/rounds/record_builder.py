@@ -62,7 +62,7 @@ class RecordBuilder:
     async def build_record(self, state: RoundState, inputs: OpeningInputs, roster: Roster, secret: str) -> RoundRecord:
         settings = inputs.settings
         config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
-        rules = get_round_format(config.version).records
+        rules, combining = get_round_format(config.version).records, get_round_format(config.version).combining
         history = report.get_next_history() if report else GateHistory()
         if settings.revert_to is not None:
             base = best = await self._records.get_revision(state, settings.revert_to)
@@ -91,7 +91,7 @@ class RecordBuilder:
             challenge_key=derive_challenge_key(config.version, secret),
             version=config.version,
             node_urls=self._runtime.identity.node_urls,
-            history=replace(history, shares=select_shares(config, history)),
+            history=replace(history, shares=combining.select_roster_shares(select_shares(config, history), roster)),
             anchor_hash=hash_message(inputs.anchor) if inputs.anchor else UNSET,
             changes=describe_blob(BlobKind.RECORD, 0, inputs.proof) if inputs.proof else UNSET,
             previous_report_hash=state.result.report.digest if inputs.anchor and state.result else UNSET,
@@ -103,8 +103,7 @@ class RecordBuilder:
         if is_revert:
             return record
         published = report.revision if report else None
-        previous_update = get_round_format(config.version).combining.select_previous_update(published, record)
-        return replace(record, previous_update=previous_update)
+        return replace(record, previous_update=combining.select_previous_update(published, record))
 
     async def handle_proposal(self, request: web.Request) -> web.Response:
         """Sign the proposed record if this node builds the same one from the secret."""

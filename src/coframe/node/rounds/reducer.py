@@ -56,7 +56,7 @@ class Plan(Message, frozen=True):
     round_number: Count
     node_indices: tuple[Count, ...]
     key_version: Count  # Of the data key from which the report's salt derives.
-    lost_sites: tuple[str, ...] = ()  # A blob of their fills is proven absent.
+    lost_sites: tuple[str, ...] = ()  # A blob of their fills is proven absent, or exceeds the residual limit.
     attempt_number: Count = 0  # A failed attempt may have left a wrong stripe in a cache.
 
 

@@ -132,8 +132,8 @@ class ResultBuilder:
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
         active, state, submissions, accepted = sealed
+        roster, slots = await self._records.get_roster(active.record.roster), active.table.slots
         if active.record.anchor_hash:
-            roster, slots = await self._records.get_roster(active.record.roster), active.table.slots
             submissions = await mark_unconfirmed_refusals(self._runtime, self._ledger, roster, slots, submissions)
         context, gates = active.accumulator.context, active.config.gates
         store = _RoundBlobs(self._runtime.blobs, active.record)
@@ -157,7 +157,7 @@ class ResultBuilder:
             review = rules.review_result(gates, deltas_review, verdicts, combination.metrics)
             update = combination.revision.update if combination.revision else None
             omitted_sites = active.fills.list_omitted_sites(plan.lost_sites)
-            return context.review_shares(review, accepted, update, combination.metrics, omitted_sites)
+            return context.review_shares(review, accepted, update, combination.metrics, omitted_sites, roster)
 
         def encode_report() -> tuple[bytes, RoundEnding]:
             arguments = standings, submissions, attempts, combination, review_result(), salt.hex()

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.duty_cycle import DutyCycle
 from coframe.concurrency.tasks import TaskCache
+from coframe.formats import get_round_format
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Message, decode_message, encode_message
@@ -109,8 +110,9 @@ class Records:
         """Return the record of the round that has not ended, with its penalties, shares and affiliations."""
         report = await self.get_latest_report(state)
         record, history = state.require_record(), report.get_next_history() if report else GateHistory()
-        record = record.with_penalties(history.penalties, history.shares if record.shares_hash else UNSET)
-        return replace(record, affiliations=(await self.get_roster(record.roster)).affiliations)
+        roster, rules = await self.get_roster(record.roster), get_round_format(record.version).combining
+        shares = rules.select_roster_shares(history.shares, roster) if record.shares_hash else UNSET
+        return replace(record.with_penalties(history.penalties, shares), affiliations=roster.affiliations)
 
     async def get_standings(self, state: RoundState) -> dict[str, Standing]:
         report = await self.get_latest_report(state)
