@@ -68,13 +68,13 @@ class SiteSession:
         return exchange
 
 
-def create_client(pool: SimulatedPool, name: str) -> PoolClient:
+def create_client(pool: SimulatedPool, name: str, key_name: str | None = None) -> PoolClient:
     def record_exchange(exchange) -> None:
         target = exchange.target.partition("?")[0]
         pool.world.record_event("request_ended", to=exchange.node_index, target=target, error=exchange.error)
 
     options = ClientOptions(retry_timeout_s=None, observer=record_exchange)
-    credentials = Credentials(pool.identity, name, get_key(name))
+    credentials = Credentials(pool.identity, name, get_key(key_name or name))
     credentials.trust_store.trust_root = pool.trust_root
     client = PoolClient(credentials, options)
     client.connection.select_node(pool.world.random.randrange(100))

@@ -9,7 +9,14 @@ from pathlib import Path
 import pytest
 
 from tests.deterministic.mutations import MUTATIONS, REVERTED_FIXES
-from tests.deterministic.recovery.scenario import Absence, Command, DiskLoss, draw_recovery_scenario
+from tests.deterministic.recovery.scenario import (
+    FIRST_MEMBERSHIP_SEED,
+    Absence,
+    Command,
+    DiskLoss,
+    MembershipCommand,
+    draw_recovery_scenario,
+)
 from tests.deterministic.scenario import (
     FIRST_RECOVERY_SEED,
     FIRST_REGION_SEED,
@@ -27,6 +34,7 @@ PART_COUNT = 4  # So that each part ends within the suite's timeout on two cores
 MAX_SEARCH_LENGTH = 600
 REGION_SEEDS = range(FIRST_REGION_SEED, FIRST_REGION_SEED + 200)
 RECOVERY_SEEDS = range(FIRST_RECOVERY_SEED, FIRST_RECOVERY_SEED + 200)
+MEMBERSHIP_SEEDS = range(FIRST_MEMBERSHIP_SEED, FIRST_MEMBERSHIP_SEED + 100)
 
 
 @pytest.mark.parametrize("part_index", range(PART_COUNT))
@@ -45,6 +53,12 @@ def test_schedules_with_shared_regions_and_wrong_nodes_keep_every_promise():
 
 def test_recoveries_neither_fork_nor_lose_a_final_write():
     assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(RECOVERY_SEEDS)] == []
+
+
+def test_recoveries_with_reissues_and_rotations_neither_fork_nor_lose_a_final_write():
+    scenarios = list(map(draw_recovery_scenario, MEMBERSHIP_SEEDS))
+    assert {command for item in scenarios for command in item.early_commands} >= set(MembershipCommand)
+    assert [f"seed {seed}: {violation}" for seed, violation in search_seeds(MEMBERSHIP_SEEDS)] == []
 
 
 def test_the_recoveries_cover_every_loss_on_every_subset_of_three_nodes():

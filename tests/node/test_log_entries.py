@@ -20,7 +20,8 @@ from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.recovery.mode import RepliesCounted
 from coframe.node.recovery.pool_log import RecoveringError
-from coframe.node.recovery.procedure import Recovery, SupersededError, read_awaited_witnesses
+from coframe.node.recovery.procedure import Recovery, SupersededError
+from coframe.node.recovery.promises import read_promise_counter
 from coframe.node.recovery.replies import ReplyRecorder, ReplyTable, WitnessReply
 from coframe.node.recovery.restore import build_restore_records, continue_earlier_recovery
 from coframe.node.recovery.start import begin_recovery
@@ -30,7 +31,7 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.node_set import fetch_node_set, request_node_set
 from coframe.node.state.reader_records import list_reader_changes
 from coframe.protocol.encoding import encode_message, hash_message
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.events import Event, EventKind
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Standing
@@ -38,10 +39,11 @@ from coframe.protocol.nodes import NodeSet
 from coframe.protocol.pool_log import MAX_SEGMENT_SIZE, LogHead, LogSegment, WitnessReport, check_segment
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.witnesses import WitnessSet
+from coframe.protocol.witnesses import MissingPromises, format_witness_id
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
+from tests.support.submissions import expect_refusal
 
 SITE = Member("north-dock", public_key="3" * 64)
 POOL_ID = NODE_KEYS.trust_root.pool_id
@@ -250,7 +252,7 @@ async def test_logged_removal_yields_to_a_restore_and_to_a_request_during_the_re
     await request_node_set(ledger.log, node_set, replace(node_set, generation=7, target=NODES[:1]))
     await begin_recovery(old_store)
     if is_restore:
-        await old_store.transact({}, build_restore_records(await read_segment(ledger), 0, []))
+        await old_store.transact({}, build_restore_records(await read_segment(ledger), 0))
     else:
         await request_node_set(Ledger(old_store).log, node_set, node_set.request_target(NODES))
         await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
@@ -328,9 +330,24 @@ async def test_pool_of_an_earlier_release_gets_a_log_or_continues_its_recovery(
         await continue_earlier_recovery(earlier)
         await (migrated := Ledger(earlier, NODE_KEYS)).initialize(GENESIS, ADMINISTRATOR, None)
     state = migrated.log.state
-    [change] = await read_awaited_witnesses(earlier, migrated.log, state)
-    expected = (False, 0, WitnessSet((SITE.name,), 1, 1)) if is_read_only else (True, 1, WitnessSet())
-    assert (state.is_serving, state.tail.index, change.witnesses) == expected
+    assert (state.is_serving, state.tail.index) == ((False, 0) if is_read_only else (True, 1))
+    missing = (await read_promise_counter(earlier, migrated, state)).find_missing_replies({})
+    assert missing == MissingPromises(1, (SITE.name,), needs_administrator=True)
+
+
+async def test_reissue_begins_an_enrollment_and_a_rotation_does_not(ledger):
+    membership, keys = Membership(ledger), [SITE.public_key, "4" * 64, "5" * 64]
+    await membership.put_members([SITE])
+    await membership.rotate_key(SITE, keys[1])
+    assert [await ledger.find_witness_id(SITE.name, key) for key in keys[:2]] == [None, SITE.name]
+    await membership.put_members([replace(SITE, public_key=keys[2])])
+    expected_ids = [None, SITE.name, format_witness_id(SITE.name, 1)]
+    assert [await ledger.find_witness_id(SITE.name, key) for key in keys] == expected_ids
+    assert (await membership.authenticate_key(keys[1], admits_revoked=True)).is_revoked
+    for key, admits_revoked in ((keys[0], True), (keys[1], False)):
+        with expect_refusal(Reason.UNAUTHENTICATED):
+            await membership.authenticate_key(key, admits_revoked)
+    assert await replay_log(ledger) == await ledger.log.read_logged_records()
 
 
 async def test_concurrent_acknowledgments_share_transactions_and_final_ones_need_none(store, monkeypatch):

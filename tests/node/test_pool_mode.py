@@ -24,9 +24,11 @@ from coframe.node.recovery.mode import (
     SitesAppointed,
     advance_mode,
 )
-from coframe.node.recovery.procedure import diff_member_records, find_missing_replies
+from coframe.node.recovery.procedure import diff_member_records
+from coframe.node.recovery.promises import PromiseCounter
 from coframe.node.recovery.replies import WitnessReply
 from coframe.node.recovery.status import describe_recovery
+from coframe.node.state.enrollments import Enrollments
 from coframe.node.state.ledger import MEMBER_KEY_PREFIX, MEMBER_PREFIX, SETTINGS_KEY
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
@@ -154,8 +156,39 @@ def test_which_promises_and_supplies_count(keys, supplier_names, expected_counts
         name: WitnessReply(A, promising_key=key, supplied=LACKS_WEIGHTS.needs if name in supplier_names else None)
         for name, key in keys.items()
     }
-    results = (find_missing_replies(changes, 1, SITES, replies, plan) for plan in (None, LACKS_WEIGHTS))
+    counter = PromiseCounter(changes, 1, SITES, Enrollments({}, {}))
+    results = (counter.find_missing_replies(replies, plan) for plan in (None, LACKS_WEIGHTS))
     assert tuple(missing.site_count if missing else 0 for missing in results) == expected_counts
+
+
+@pytest.mark.parametrize(
+    ("enrollment", "key", "is_counted"), [(0, A, True), (0, B, False), (1, A, False), (1, B, True)]
+)
+def test_promise_counts_only_for_the_enrollment_of_its_key(enrollment, key, is_counted):
+    changes = (WitnessChange(1, WitnessSet(("a",), 1, 1, enrollments=(enrollment,))),)
+    counter = PromiseCounter(changes, 1, [Member("a", public_key=B)], Enrollments({"a": 1}, {A: "a"}))
+    assert (counter.find_missing_replies({"a": WitnessReply(A, promising_key=key)}) is None) == is_counted
+
+
+@pytest.mark.parametrize(
+    ("other", "promising_keys", "expected_ids"),
+    [
+        (Member("b", public_key=B), [A], ("b",)),
+        (Member("b", public_key=B), [A, B], None),
+        (Member("b", invitation_hash=C), [A], ("b",)),
+        (Member("b", invitation_hash=C), [A, C], None),  # It has asked to join.
+        (Member("b", public_key=B, invitation_hash=C), [A, C], ("b",)),  # The adopted log shows that it had joined.
+        (Member("b", public_key=B, is_revoked=True), [A], None),
+        (Member("held", public_key=B, is_revoked=True), [A], ("held",)),
+        (Member("b", Role.ADMINISTRATOR, B), [A], ("b",)),
+        (Member("b", Role.AUDITOR, B), [A], None),
+    ],
+)
+def test_pool_without_witnesses_awaits_each_member_that_may_hold_a_later_log(other, promising_keys, expected_ids):
+    members, changes = [Member("a", Role.ADMINISTRATOR, A), other], (WitnessChange(0, WitnessSet()),)
+    counter = PromiseCounter(changes, 0, members, Enrollments({}, {}), frozenset(["held"]))
+    missing = counter.find_missing_replies({key: WitnessReply(A, promising_key=key) for key in promising_keys})
+    assert (missing and missing.witness_ids) == expected_ids
 
 
 def extend_chain(chain, *round_numbers):
@@ -256,6 +289,12 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
         (RecoveryStatus("recovering", 2, ("a", "b", "c")), ["read-only", "2 more of these sites: a, b, c", "site run"]),
         (RecoveryStatus("awaiting_acknowledgments", 1, ("a",)), ["withheld", "1 more", "--abandon-sites"]),
         (RecoveryStatus("recovering", needs_administrator=True), ["administrator", "pool reconcile"]),
+        (RecoveryStatus("recovering", 1, ("a",), awaits_all_members=True), ["these members: a", "site join"]),
+        (
+            RecoveryStatus("awaiting_acknowledgments", 1, ("a",), retired_sites=("a",)),
+            ["revoked", "keeps every"],
+        ),
+        (RecoveryStatus("recovering", 1, ("a",), unconfirmed_senders=("b",)), ["only b sent", "pool revoke"]),
     ],
 )
 def test_notice_says_for_whom_the_pool_waits_and_what_to_do(status, expected_parts):

@@ -6,7 +6,7 @@ beside the others. Any witness can miss any message. The quorum rules are the fu
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
@@ -15,12 +15,13 @@ from coframe.protocol import witnesses
 from coframe.protocol.witnesses import WitnessChange, WitnessSet
 
 ADMINISTRATOR = "@"
-Roster = tuple[str, int]  # One letter for each site, and the quorum of its rounds.
+Roster = tuple[str, int]  # One letter for each site, and the quorum of its rounds. A reissue of a is A.
 
 
 class Entry(NamedTuple):
     epoch: int
     appointed: WitnessSet | None = None
+    members: Roster | None = None  # An administrator's command has made these the enrolled sites.
 
 
 Log = tuple[Entry, ...]  # The entry at offset 0 is the initial state, which is final.
@@ -40,13 +41,16 @@ class Rules:
     get_position: Callable = get_position
     keeps_promises: bool = True
     starts_epoch_with_entry: bool = True
+    counts_enrollments: bool = True  # Otherwise a witness is a name, which the log's members give to one disk.
 
 
 class Bounds(NamedTuple):
     rosters: tuple[Roster, ...]  # The initial one, and those that any run may appoint at any time.
     append_counts: tuple[int, ...] = (1, 0)  # For each run: the entries beside the one that starts its epoch.
     faulty_sites: str = ""  # They promise with an empty log, and acknowledge any epoch. That covers a lost disk.
-    has_seen_appointment: bool = True  # The administrator stores an entry that appoints sites in its place.
+    # The administrator stores each change of the members, and a run appoints only those. Otherwise a run appoints any
+    # roster, and the administrator stores the entry that appoints sites in its place.
+    has_commands: bool = False
 
 
 class Run(NamedTuple):
@@ -78,6 +82,11 @@ def list_changes(log: Log) -> tuple[WitnessChange, ...]:
     return tuple(WitnessChange(index, entry.appointed) for index, entry in enumerate(log) if entry.appointed)
 
 
+@cache
+def get_members(log: Log) -> Roster:
+    return next((entry.members for entry in reversed(log) if entry.members), ("", 1))
+
+
 def replace_item(items: tuple, index: int, item: object) -> tuple:
     return (*items[:index], item, *items[index + 1 :])
 
@@ -89,12 +98,22 @@ class ForkFoundError(Exception):
 class Model:
     def __init__(self, bounds: Bounds, rules: Rules) -> None:
         self.bounds, self.rules = bounds, rules
-        self.witness_sets = [rules.choose_witnesses(names, quorum) for names, quorum in bounds.rosters]
+        self.witness_sets = {
+            (names, quorum): rules.choose_witnesses(names if rules.counts_enrollments else names.lower(), quorum)
+            for names, quorum in bounds.rosters
+        }
         self.names = sorted({name for names, _ in bounds.rosters for name in names or ADMINISTRATOR})
+
+    def list_witness_ids(self, log: Log, disks: Iterable[str]) -> list[str]:
+        """Return for whom ``disks`` answer in a run that has ``log``."""
+        if self.rules.counts_enrollments:
+            return list(disks)
+        return [disk.lower() for disk in disks if disk in get_members(log)[0]]
 
     def find_fork(self) -> tuple[list[str] | None, int]:
         """Return the shortest trace to a fork, or None, and the number of visited states."""
-        log = (Entry(0, self.witness_sets[0]),)
+        roster = self.bounds.rosters[0]
+        log = (Entry(0, self.witness_sets[roster], roster if self.bounds.has_commands else None),)
         initial = State((Run(0, log),), (Witness(0, log),) * len(self.names), log)
         queue, parents = deque([initial]), {initial: None}
         while queue:
@@ -136,16 +155,22 @@ class Model:
         if run.append_count == self.bounds.append_counts[run.epoch]:
             return
         current = list_changes(run.log)[-1].witnesses
-        for appointed in [None, *(other for other in self.witness_sets if other != current)]:
-            updated = run._replace(log=(*run.log, Entry(run.epoch, appointed)), append_count=run.append_count + 1)
+        members, has_commands = get_members(run.log), self.bounds.has_commands
+        sets = [self.witness_sets[members]] if has_commands else self.witness_sets.values()
+        entries = [Entry(run.epoch), *(Entry(run.epoch, other) for other in sets if other != current)]
+        entries += [Entry(run.epoch, None, other) for other in self.bounds.rosters if has_commands and other != members]
+        for entry in entries:
+            appointed = entry.appointed
+            updated = run._replace(log=(*run.log, entry), append_count=run.append_count + 1)
             successor = state._replace(runs=replace_item(state.runs, run_index, updated))
-            if appointed and not current.names and self.bounds.has_seen_appointment:
+            if ADMINISTRATOR in self.names and (entry.members if has_commands else appointed and not current.names):
                 index = self.names.index(ADMINISTRATOR)
                 if state.witnesses[index].promised_epoch > run.epoch:
                     continue
                 administrator = Witness(run.epoch, updated.log, run.final_index)
                 successor = successor._replace(witnesses=replace_item(state.witnesses, index, administrator))
-            yield f"run {run.epoch} appends {''.join(appointed.names) if appointed else 'an entry'}", successor
+            content = "".join(appointed.names) if appointed else entry.members or "an entry"
+            yield f"run {run.epoch} appends {content}", successor
 
     def list_acknowledgments(self, state: State, run_index: int) -> Iterator[Step]:
         run = state.runs[run_index]
@@ -154,7 +179,8 @@ class Model:
                 if witness.promised_epoch > run.epoch and self.rules.keeps_promises:
                     continue
                 witness = Witness(max(run.epoch, witness.promised_epoch), run.log, run.final_index)
-            stored_indices = {**dict(run.stored_indices), name: len(run.log) - 1}
+            acknowledged = dict.fromkeys(self.list_witness_ids(run.log, [name]), len(run.log) - 1)
+            stored_indices = dict(run.stored_indices) | acknowledged
             final_index = self.rules.compute_final_index(list_changes(run.log), run.final_index, stored_indices)
             description = f"{name} stores {len(run.log) - 1} entries of run {run.epoch}"
             shorter, longer = sorted([state.final_log, run.log[: final_index + 1]], key=len)
@@ -176,7 +202,11 @@ class Model:
                 final_index = max(witness.final_index, run.final_index if is_extension else 0)
                 updated = updated._replace(log=witness.log, final_index=final_index)
             if not self.rules.find_missing_promises(
-                list_changes(updated.log), updated.final_index, updated.promised, ADMINISTRATOR in updated.promised
+                list_changes(updated.log),
+                updated.final_index,
+                self.list_witness_ids(updated.log, updated.promised),
+                ADMINISTRATOR in updated.promised,
+                get_members(updated.log)[0],
             ):
                 log = (*updated.log, Entry(run.epoch)) if self.rules.starts_epoch_with_entry else updated.log
                 updated, description = updated._replace(log=log, promised=None), f"{description}, which resumes"
@@ -195,6 +225,10 @@ LARGE_BOUNDS = {
     "a batch replaces two of three sites": Bounds((("abc", 2), ("cde", 2)), (2, 0)),
     "enrollment, then a lower quorum": Bounds((("abc", 3), ("abcd", 3), ("abcd", 1)), (2, 0)),
     "a faulty site of five, then of four": Bounds((("abcde", 3), ("abcd", 3)), (1, 1), faulty_sites="a"),
+    "a reissue of one of three sites": Bounds((("abc", 2), ("abC", 2)), (2, 0), has_commands=True),
+    "a reissue by way of an invitation": Bounds((("ab", 1), ("a", 1), ("aB", 1)), (3, 0), has_commands=True),
+    "three runs, the only site reissued": Bounds((("a", 1), ("A", 1)), (2, 1, 0), has_commands=True),
+    "three runs, the first site": Bounds((("", 1), ("a", 1)), (2, 1, 0), has_commands=True),
 }
 
 if __name__ == "__main__":

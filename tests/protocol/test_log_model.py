@@ -22,6 +22,8 @@ REPLACED_SITE = Bounds((("a", 1), ("b", 1)), (1, 0, 0))
 QUORUM_CHANGE = Bounds((("abc", 2), ("abc", 1)), (2, 0))
 EMPTY_ROSTER = Bounds((("", 1), ("a", 1), ("b", 1)), (1, 1))
 FAULTY_SITE = Bounds((("abcd", 3),), (1, 1), faulty_sites="a")
+REISSUE = Bounds((("ab", 1), ("aB", 1)), (2, 0), has_commands=True)
+FIRST_SITES = Bounds((("", 1), ("a", 1)), (2, 1), has_commands=True)
 
 
 def choose_lower_read_quorum(names, quorum):
@@ -45,8 +47,12 @@ def ask_newest_set(changes, final_index, *promises):
     return find_missing_promises(changes[-1:], final_index, *promises)
 
 
-def ask_no_administrator(changes, final_index, promised_names, _has_administrator):
-    return find_missing_promises(changes, final_index, promised_names, True)
+def ask_no_administrator(changes, final_index, promised_ids, _has_administrator, enrolled_ids):
+    return find_missing_promises(changes, final_index, promised_ids, True, enrolled_ids)
+
+
+def ask_no_enrolled_site(changes, final_index, promised_ids, has_administrator, _enrolled_ids):
+    return find_missing_promises(changes, final_index, promised_ids, has_administrator)
 
 
 WEAKENED_RULES = {
@@ -61,6 +67,8 @@ WEAKENED_RULES = {
     "a recovery ignores a lower quorum": (QUORUM_CHANGE, Rules(find_missing_promises=ask_oldest_set)),
     "a recovery asks only the newest set": (REPLACED_SITE, Rules(find_missing_promises=ask_newest_set)),
     "an empty roster needs no answer": (EMPTY_ROSTER, Rules(find_missing_promises=ask_no_administrator)),
+    "a witness is a name": (REISSUE, Rules(counts_enrollments=False)),
+    "the administrator answers for the first sites": (FIRST_SITES, Rules(find_missing_promises=ask_no_enrolled_site)),
     "a faulty site has no slack": (FAULTY_SITE, Rules(choose_witnesses=choose_lower_read_quorum)),
 }
 
@@ -77,10 +85,5 @@ def test_weakened_rule_has_a_fork(name):
     assert Model(*WEAKENED_RULES[name]).find_fork()[0] is not None
 
 
-@pytest.mark.parametrize(
-    "bounds",
-    [FAULTY_SITE._replace(faulty_sites="ab"), EMPTY_ROSTER._replace(has_seen_appointment=False)],
-    ids=["more faulty sites than the slack", "no administrator has seen the first sites"],
-)
-def test_documented_limit_has_a_fork(bounds):
-    assert Model(bounds, Rules()).find_fork()[0] is not None
+def test_more_faulty_sites_than_the_slack_cause_a_fork():
+    assert Model(FAULTY_SITE._replace(faulty_sites="ab"), Rules()).find_fork()[0] is not None

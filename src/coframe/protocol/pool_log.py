@@ -196,7 +196,9 @@ def apply_update(log: WitnessLog, update: LogUpdate) -> WitnessLog:
         return log
     if update.segment is None or update.segment.head.message.epoch != epoch:
         return log
-    return _append_segment(log, update.segment)
+    updated = _append_segment(log, update.segment)
+    # Nodes from old disks accept only recent keys, so the claim's signature must be no older than the head's.
+    return log if updated is log else replace(updated, promise=update.claim)
 
 
 def _append_segment(log: WitnessLog, segment: LogSegment) -> WitnessLog:

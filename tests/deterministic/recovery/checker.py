@@ -29,6 +29,7 @@ class RecoveryChecker:
         self.round_state = RoundState("ended", pool.genesis)
         self.discontinuities: list[Discontinuity] = []
         self.revoked_names: set[str] = set()  # Those whose revocation no recovery may undo.
+        self.reissued_names: set[str] = set()  # A reissue lifts a revocation.
         self._pool = pool
         self._entries: dict[str, LogEntry] = {}  # Of every run, by hash.
         self._final_entry_hashes = [ZERO_DIGEST]  # By index.
@@ -89,7 +90,7 @@ class RecoveryChecker:
             self.require(value is not None, "loss", f"the pool serves without the final revision {number}")
             if value is not None:
                 self.check_final_revision("the pool", decode_message(value, Revision))
-        for name in self.revoked_names:
+        for name in self.revoked_names - self.reissued_names:
             is_revoked = decode_message(records[MEMBER_PREFIX + name], Member).is_revoked
             self.require(is_revoked, "loss", f"the pool serves without the revocation of {name}")
 

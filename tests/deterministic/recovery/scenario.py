@@ -1,16 +1,25 @@
 """Derives from a seed which disks go back, when, and which sites are away meanwhile."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.pool_config import RoundPolicy
-from tests.deterministic.scenario import RECOVERY_PROFILE, SCENARIO_COUNT, STEP_TRIGGERS, Behavior, Fault, Scenario
+from tests.deterministic.scenario import (
+    FIRST_RECOVERY_SEED,
+    RECOVERY_PROFILE,
+    SCENARIO_COUNT,
+    STEP_TRIGGERS,
+    Behavior,
+    Fault,
+    Scenario,
+)
 
 TRIGGERS = (*STEP_TRIGGERS, "entry_appended", "entry_final")
 RECOVERY_TRIGGERS = ("mode_adopting_log", "mode_awaiting_witnesses", "mode_resuming", "pool_resumed")
 BACKGROUND_FAULTS = ("slow_metadata", "fail_metadata", "reset_connections", "pause_worker")
+FIRST_MEMBERSHIP_SEED = FIRST_RECOVERY_SEED + 500_000  # From here on, scenarios also have each ``MembershipCommand``.
 
 
 class DiskLoss(StrEnum):
@@ -35,6 +44,15 @@ class Command(StrEnum):
     CHANGE_QUORUM = "change_quorum"
 
 
+class MembershipCommand(StrEnum):
+    REISSUE = "reissue"  # The previous daemon keeps running.
+    REISSUE_STOPPED_SITE = "reissue_stopped_site"  # The previous daemon returns with the next outage.
+    ROTATE_KEY = "rotate_key"
+    MERGE_ORGANIZATIONS = "merge_organizations"
+    REVOKE_ALL = "revoke_all"
+    SIGN_DISCONTINUITY = "sign_discontinuity"  # In a serving pool, and only before the first snapshot.
+
+
 @dataclass(frozen=True)
 class Moment:
     trigger: str
@@ -47,7 +65,7 @@ class Outage:
     loss: DiskLoss
     node_indices: tuple[int, ...]
     snapshot: Moment | None  # None reuses the snapshot of the previous outage.
-    commands: tuple[Command, ...]  # The administrator runs them after the snapshot.
+    commands: tuple[Command | MembershipCommand, ...]  # The administrator runs them after the snapshot.
     start: Moment
     absences: tuple[Absence, ...]  # By site.
     has_administrator: bool  # Whether a command runs during the recovery.
@@ -58,6 +76,8 @@ class RecoveryScenario(Scenario):
     outages: tuple[Outage, ...] = ()
     has_faulty_site: bool = False  # The first site loses its log in each outage, and does not say so.
     has_frequent_snapshots: bool = False  # Of the log.
+    changes_enrollments: bool = False  # No command need have seen the first appointment, either.
+    early_commands: tuple[Command | MembershipCommand, ...] = ()  # They precede the first snapshot.
 
 
 def _draw_moment(generator: random.Random, triggers: tuple[str, ...]) -> Moment:
@@ -85,6 +105,23 @@ def _draw_outage(generator: random.Random, node_count: int, site_count: int, com
     )
 
 
+def _add_membership_commands(generator: random.Random, scenario: RecoveryScenario) -> RecoveryScenario:
+    commands = [*Command, *MembershipCommand, MembershipCommand.REISSUE_STOPPED_SITE]
+    later_commands = [command for command in commands if command is not MembershipCommand.SIGN_DISCONTINUITY]
+    outages = tuple(
+        replace(
+            outage,
+            commands=tuple(generator.choices(later_commands, k=generator.randint(1, 3))),
+            absences=(*outage.absences, *generator.choices(list(Absence), [2, 0, 6, 1], k=6)),
+        )
+        for outage in scenario.outages
+    )
+    early_commands = tuple(generator.choices(commands, k=generator.choice([0, 0, 1, 2])))
+    return replace(
+        scenario, outages=outages, has_faulty_site=False, changes_enrollments=True, early_commands=early_commands
+    )
+
+
 def draw_recovery_scenario(seed: int) -> RecoveryScenario:
     generator = random.Random(f"recovery {seed % SCENARIO_COUNT}")
     node_count, site_count = generator.choices([1, 3, 5], [4, 7, 1])[0], generator.randint(1, 4)
@@ -95,7 +132,7 @@ def draw_recovery_scenario(seed: int) -> RecoveryScenario:
         Fault(name, generator.choice(STEP_TRIGGERS + RECOVERY_TRIGGERS), 0, 0.0, 2 * generator.random(), 0, False)
         for name in generator.sample(BACKGROUND_FAULTS, generator.choice([0, 0, 1]))
     )
-    return RecoveryScenario(
+    scenario = RecoveryScenario(
         RECOVERY_PROFILE,
         node_count,
         api_worker_count=generator.choices([1, 2], [4, 1])[0],
@@ -110,3 +147,5 @@ def draw_recovery_scenario(seed: int) -> RecoveryScenario:
         has_faulty_site=has_faulty_site,
         has_frequent_snapshots=generator.random() < 0.3,
     )
+    is_extended = seed % SCENARIO_COUNT >= FIRST_MEMBERSHIP_SEED
+    return _add_membership_commands(generator, scenario) if is_extended else scenario

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import count
 
 from msgspec.structs import replace
 
@@ -10,6 +11,7 @@ from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Durability, Witness
 from coframe.node.recovery import finality
+from coframe.protocol.administration import ORGANIZATIONS_PATH
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
@@ -42,6 +44,8 @@ class RecoverySchedule:
         self._commands: list[tuple[Process, asyncio.Task]] = []
         self._snapshot: Snapshot | None = None
         self._reader = Process("reader", SITE_HOST)
+        self._key_numbers = count(1)
+        self._rotations: dict[RestartableSite, asyncio.Task] = {}
 
     async def run(self) -> None:
         compacted_size = 0 if self._scenario.has_frequent_snapshots else finality.MIN_COMPACTED_SIZE
@@ -50,6 +54,9 @@ class RecoverySchedule:
             for site in self._sites:
                 site.start()
             injector = FaultInjector(self._pool, self._scenario.faults)
+            for command in self._scenario.early_commands:
+                await asyncio.sleep(self._world.random.random())
+                await self._start_command(getattr(self, f"_{command}"))
             for index, outage in enumerate(self._scenario.outages):
                 await self._run_outage(outage, self._scenario.outages[index + 1 :])
             await injector.end_faults()
@@ -95,17 +102,17 @@ class RecoverySchedule:
         await asyncio.sleep(moment.delay_s)
 
     async def _run_outage(self, outage: Outage, later_outages: tuple[Outage, ...]) -> None:
-        by_absence = {
-            absence: [site for site, drawn in zip(self._sites, outage.absences, strict=False) if drawn is absence]
-            for absence in Absence
-        }
+        def select_sites(absence: Absence) -> list[RestartableSite]:
+            return [site for site, drawn in zip(self._sites, outage.absences, strict=False) if drawn is absence]
+
         if outage.snapshot is not None:
             await self._wait_for_moment(outage.snapshot)
         if outage.snapshot is not None or self._snapshot is None:
             self._snapshot = take_snapshot(self._pool)
             self._world.record_event("snapshot_taken")
-        await self._store_first_appointment()
-        for site in by_absence[Absence.BEFORE]:
+        if not self._scenario.changes_enrollments:
+            await self._store_first_appointment()
+        for site in select_sites(Absence.BEFORE):
             site.stop()
         for command in outage.commands:
             self._start_command(getattr(self, f"_{command}"))
@@ -114,7 +121,8 @@ class RecoverySchedule:
         self._world.record_event("outage_started", loss=outage.loss, nodes=outage.node_indices)
         stop_nodes(self._pool)
         self._stop_commands()
-        for site in by_absence[Absence.AFTER] + by_absence[Absence.FOR_GOOD]:
+        late_sites, gone_sites = select_sites(Absence.AFTER), select_sites(Absence.FOR_GOOD)
+        for site in late_sites + gone_sites:
             site.stop()
         if self._scenario.has_faulty_site:
             self._sites[0].stop()
@@ -123,15 +131,14 @@ class RecoverySchedule:
         change_disks(self._pool, outage.loss, outage.node_indices, self._snapshot)
         start_nodes(self._pool)
         for site in self._sites:
-            if site not in by_absence[Absence.AFTER] + by_absence[Absence.FOR_GOOD]:
+            if site not in late_sites + gone_sites:
                 site.start()
         if outage.has_administrator:
             self._start_command(PoolClient.get_member)
         if not later_outages or later_outages[0].snapshot is not None:
-            await self._finish_recovery(by_absence[Absence.AFTER], by_absence[Absence.FOR_GOOD])
+            await self._finish_recovery(late_sites, gone_sites)
 
     async def _store_first_appointment(self) -> None:
-        """A snapshot without witnesses is safe only once an administrator's command has seen their appointment."""
         if self._administrator_log.log.final_index == 0:
             await self._require_progress(lambda: self._checker.state.final_index, "no entry became final")
             await self._start_command(PoolClient.get_member)
@@ -156,9 +163,10 @@ class RecoverySchedule:
             site.start()
         task = self._start_command(self._admit_all_sites)
         await self._require_progress(task.done, "the administrator could not reinstate the sites")
+        sites = task.result()
         number = self._checker.round_state.round_number
         await self._require_progress(
-            lambda: all(site.accepted_round_number > number for site in self._sites),
+            lambda: all(site.accepted_round_number > number for site in sites),
             f"no revision after round {number} has accepted each site",
         )
 
@@ -179,6 +187,8 @@ class RecoverySchedule:
                 durability = Durability.NODES
                 with suppress(UnavailableError):
                     durability = await witness.wait_for_finality(ABSENCE_S * (operation == self._revoke))
+                if isinstance(result, RestartableSite):  # The command hands out the credentials at its end.
+                    result.start()
                 is_revoked = operation == self._revoke and durability is Durability.FINAL
                 if is_revoked and discontinuity_count == len(self._checker.discontinuities):
                     self._checker.revoked_names.add(result)
@@ -202,10 +212,43 @@ class RecoverySchedule:
         await client.request("POST", "/v1/admin/revocations", object, [name])
         return name
 
-    async def _enroll(self, client: PoolClient) -> None:
-        self._sites.append(site := RestartableSite(self._pool, self._checker, f"site{len(self._sites)}"))
-        await client.put_members([Member(site.name, public_key=get_key(site.name).public_key)])
-        site.start()
+    async def _enroll(self, client: PoolClient, name: str | None = None) -> RestartableSite:
+        name = name or f"site{len(self._sites)}"
+        self._sites.append(site := RestartableSite(self._pool, self._checker, name, f"key{next(self._key_numbers)}"))
+        await client.put_members([Member(name, public_key=get_key(site.key_name).public_key)])
+        return site
+
+    async def _reissue(self, client: PoolClient, is_stopped: bool = False) -> RestartableSite:
+        previous = self._world.random.choice(self._sites)
+        if is_stopped:
+            previous.stop()
+        self._checker.reissued_names.add(previous.name)
+        return await self._enroll(client, previous.name)
+
+    async def _reissue_stopped_site(self, client: PoolClient) -> RestartableSite:
+        return await self._reissue(client, is_stopped=True)
+
+    async def _rotate_key(self, _: PoolClient) -> None:
+        """The site's command outlives an outage."""
+        site = self._world.random.choice(self._sites)
+        if site not in self._rotations:
+            self._rotations[site] = self._reader.start_task(site.rotate_key(f"key{next(self._key_numbers)}"))
+
+    async def _merge_organizations(self, client: PoolClient) -> None:
+        names = [site.name for site in self._world.random.choices(self._sites[: len(self._scenario.behaviors)], k=2)]
+        await client.request("POST", ORGANIZATIONS_PATH, object, dict.fromkeys(names, "organization"))
+
+    async def _revoke_all(self, client: PoolClient) -> None:
+        names = [member.name for member in await client.list_members() if member.is_active_site]
+        await client.request("POST", "/v1/admin/revocations", object, names)
+
+    async def _sign_discontinuity(self, client: PoolClient) -> None:
+        discontinuity = await client.request("GET", DISCONTINUITY_PATH, Discontinuity)
+        epoch = replace(discontinuity.epoch, nonce=self._world.random.randbytes(32).hex())
+        with suppress(RefusalError):
+            signed = get_signer("root").sign_message(replace(discontinuity, epoch=epoch))
+            await client.request("POST", DISCONTINUITY_PATH, object, signed)
+        await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S)
 
     async def _change_quorum(self, client: PoolClient) -> None:
         async def upload_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
@@ -219,16 +262,12 @@ class RecoverySchedule:
         await poll_until(lambda: self._checker.state.is_serving, float("inf"))
 
     async def _force_discontinuity(self, client: PoolClient) -> None:
-        count = len(self._checker.discontinuities)
-        while not self._checker.state.is_serving and len(self._checker.discontinuities) == count:
-            discontinuity = await client.request("GET", DISCONTINUITY_PATH, Discontinuity)
-            epoch = replace(discontinuity.epoch, nonce=self._world.random.randbytes(32).hex())
-            with suppress(RefusalError):
-                signed = get_signer("root").sign_message(replace(discontinuity, epoch=epoch))
-                await client.request("POST", DISCONTINUITY_PATH, object, signed)
-            await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S)
+        known_count = len(self._checker.discontinuities)
+        while not self._checker.state.is_serving and len(self._checker.discontinuities) == known_count:
+            await self._sign_discontinuity(client)
 
-    async def _admit_all_sites(self, client: PoolClient) -> None:
+    async def _admit_all_sites(self, client: PoolClient) -> list[RestartableSite]:
+        """Return the sites whose keys the pool has."""
         await self._wait_for_service(client)
         await poll_until(
             lambda: all(
@@ -241,9 +280,19 @@ class RecoverySchedule:
                 process.kill()
         self._checker.revoked_names.clear()
         reinstated_round = self._checker.round_state.round_number + 1
+        await poll_until(lambda: all(task.done() for task in self._rotations.values()), ABSENCE_S)
+        stored = {member.name: member.public_key for member in await client.list_members()}
+        keys = {site: get_key(site.key_name).public_key for site in self._sites}
+        sites = {site.name: site for site, key in keys.items() if stored.get(site.name, key) == key}
+        if lost_names := {site.name for site in self._sites} - sites.keys():
+            # A recovery has abandoned their rotations. Their daemons can never store the reissue.
+            self._checker.require(self._rotations, "loss", f"the pool has none of the keys of {sorted(lost_names)}")
+            for name in sorted(lost_names):
+                sites[name] = site = await self._enroll(client, name)
+                keys[site] = get_key(site.key_name).public_key
+                site.start()
+            await self._sign_discontinuity(client)
         await client.put_members(
-            [
-                Member(site.name, public_key=get_key(site.name).public_key, reinstated_round=reinstated_round)
-                for site in self._sites
-            ]
+            [Member(name, public_key=keys[site], reinstated_round=reinstated_round) for name, site in sites.items()]
         )
+        return list(sites.values())

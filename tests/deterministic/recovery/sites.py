@@ -9,6 +9,8 @@ from coframe.client.requests import Request
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.concurrency.tasks import run_until_first
+from coframe.protocol.administration import MEMBER_KEY_PATH
+from coframe.protocol.api import KeyRotation
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_PATH, RecoveryNeeds
@@ -16,7 +18,7 @@ from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Receipt, Revision, 
 from coframe.protocol.signatures import Signed
 from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT, compute_answer
 from tests.deterministic.loop import Process
-from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.nodes import SimulatedPool, get_key
 from tests.deterministic.recovery.checker import RecoveryChecker
 from tests.deterministic.sites import LONG_POLL_MS, SimulatedLogFile, create_client
 from tests.deterministic.world import POLL_INTERVAL_S, SITE_HOST
@@ -36,8 +38,9 @@ class PendingRound:
 class RestartableSite:
     """Every attribute but the process stands for a file."""
 
-    def __init__(self, pool: SimulatedPool, checker: RecoveryChecker, name: str) -> None:
+    def __init__(self, pool: SimulatedPool, checker: RecoveryChecker, name: str, key_name: str = "") -> None:
         self.name = name
+        self.key_name = key_name or name  # For ``get_key``.
         self.log_file = SimulatedLogFile()
         self.record: RoundRecord | None = None  # The newest.
         self.pending: PendingRound | None = None
@@ -61,8 +64,23 @@ class RestartableSite:
         if self.pending is not None:
             self.pending.is_excused = True
 
+    async def rotate_key(self, key_name: str) -> None:
+        """As ``coframe site rotate-key`` does, store the log before the previous key is deleted."""
+        key, following = get_key(key_name), create_client(self._pool, self.name, key_name)
+        rotation = key.sign_message(KeyRotation(self._pool.identity.pool_id, self.name, key.public_key))
+        with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
+            await create_client(self._pool, self.name, self.key_name).request("POST", MEMBER_KEY_PATH, object, rotation)
+        with suppress(RefusalError):
+            await following.get_member()
+            async with Witness(following, self.log_file) as witness:
+                await witness.synchronize_log()
+            self.key_name = key_name
+            if self._process is not None:
+                self.stop()
+                self.start()
+
     async def _run(self) -> None:
-        client = create_client(self._pool, self.name)
+        client = create_client(self._pool, self.name, self.key_name)
         try:
             async with Witness(client, self.log_file, self._supply_data) as witness:
                 witness.on_conflict = lambda error, _: self._checker.require(False, "fork", f"{self.name}: {error}")

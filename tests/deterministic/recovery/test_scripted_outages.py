@@ -1,4 +1,4 @@
-"""Orders of events that the seeds draw rarely or never. The expected failures are inherent: see the journal."""
+"""Orders of events that the seeds draw rarely or never."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
 from coframe.node.recovery.lost_payloads import LOST_PAYLOAD_ABORT
 from coframe.node.recovery.replies import ReplyRecorder
 from coframe.node.rounds.evaluator import Evaluator
@@ -19,6 +20,7 @@ from coframe.node.state.ledger import Ledger
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from coframe.storage.blobs.fetching import LostPiecesError
@@ -197,8 +199,83 @@ class Script(RecoverySchedule):
         await self.publish_revisions((0,))
         self._sites[0].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
-        await self._start_command(self._wait_for_service)
-        await self.publish_revisions((1,))
+        await self._require_wait_for("site0", present_indices=(1,))
+
+    async def _require_wait_for(self, name: str, present_indices: tuple[int, ...]) -> None:
+        for index in present_indices:
+            self._sites[index].start()
+        self._start_command(self._wait_for_service)
+        await asyncio.sleep(10)
+        status = await self._start_command(fetch_recovery_status)
+        assert (status.state, status.pending_sites) == ("recovering", (name,))
+        await self._run_final_round()
+
+    async def roll_back_before_the_replacement_of_all_sites(self) -> None:
+        await self.publish_revisions()
+        await self._start_command(self._revoke_all)
+        await asyncio.sleep(5)
+        snapshot = take_snapshot(self._pool)
+        await self._start_command(self._enroll)
+        await self.publish_revisions((2,))
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self._require_wait_for("site2", present_indices=(0, 1))
+
+    async def roll_back_before_a_reissue(self) -> None:
+        """The new holder alone must make nothing final, since the previous one and site0 resume the snapshot."""
+        await self.publish_revisions()
+        snapshot = take_snapshot(self._pool)
+        for site in self._sites:
+            site.stop()
+        await asyncio.sleep(1)
+        await self._start_command(partial(self._enroll, name="site1"))
+        await asyncio.sleep(15)
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self.publish_revisions(count=2)
+
+    async def restart_between_the_reissues_and_the_joins(self) -> None:
+        await self.publish_revisions()
+        for site in self._sites:
+            site.stop()
+        await self._start_command(partial(PoolClient.put_members, members=[Member("site1", invitation_hash="1" * 64)]))
+        self.restart_nodes()
+        for site in self._sites:
+            site.start()
+        await self.publish_revisions((0,))
+
+    async def restart_before_an_invited_site_has_joined(self) -> None:
+        member = Member("invited", invitation_hash=hash_bytes(bytes(32)))
+        await self._start_command(partial(PoolClient.put_members, members=[member]))
+        self.restart_nodes()
+        for site in self._sites:
+            site.start()
+        self._start_command(self._wait_for_service)
+        await asyncio.sleep(5)
+        assert (await self._start_command(fetch_recovery_status)).pending_sites == (member.name,)
+        joining = self._reader.start_task(create_client(self._pool, member.name).join_pool(bytes(32).hex()))
+        await self.wait_until(joining.done)
+        assert joining.result().is_active_site
+
+    async def replace_departed_sites(self, has_root_key: bool) -> None:
+        await self.publish_revisions()
+        await self._start_command(partial(self._set_last_round, last_round=0))
+        await self.wait_until(lambda: self._checker.round_state.phase == "ended" and not self._checker.state.pending)
+        for site in self._sites:
+            site.stop()
+        for command in (self._revoke_all, self._enroll, partial(self._set_last_round, last_round=None)):
+            await self._start_command(command)
+        state = self._checker.round_state
+        await asyncio.sleep(10)
+        assert self._checker.round_state == state
+        status = await self._start_command(fetch_recovery_status)
+        assert (status.state, status.retired_sites) == ("awaiting_acknowledgments", ("site0", "site1"))
+        if has_root_key:
+            await self._start_command(self._sign_discontinuity)
+            assert self._checker.discontinuities[0].revision == state.head.number
+        else:
+            self._sites[0].start()
+        await self.publish_revisions((2,))
 
     async def roll_back_before_a_discontinuity(self) -> None:
         await self.publish_revisions()
@@ -225,6 +302,8 @@ class Script(RecoverySchedule):
             return status.challenge.seed
 
         client = create_client(self._pool, "site0")
+        for site in self._sites:
+            Witness(create_client(self._pool, site.name), site.log_file).start()
         record = (await client.get_round(0, LONG_POLL_MS)).record.message
         snapshot, seed = take_snapshot(self._pool), await draw_challenge(1)
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
@@ -288,17 +367,35 @@ def test_start_without_the_blob_volumes_discards_no_round():
     run_script(Script.start_without_blob_volumes)
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="inherent: an absent first site looks like one that never ran")
+def test_previous_daemon_of_a_reissued_site_resumes_no_second_chain():
+    run_script(Script.roll_back_before_a_reissue)
+
+
+def test_previous_daemon_of_a_reissued_site_answers_a_restart():
+    run_script(Script.restart_between_the_reissues_and_the_joins)
+
+
+@pytest.mark.parametrize("has_root_key", [False, True])
+def test_no_round_opens_while_only_revoked_sites_could_make_it_final(has_root_key):
+    run_script(partial(Script.replace_departed_sites, has_root_key=has_root_key))
+
+
+def test_join_attempt_answers_for_an_invited_site():
+    run_script(Script.restart_before_an_invited_site_has_joined)
+
+
 def test_disks_from_before_the_first_sites_ran_start_no_second_chain():
     run_script(Script.roll_back_before_the_first_appointment)
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="inherent: no participant knows of the discontinuity")
+@pytest.mark.xfail(
+    strict=True, raises=ForkError, reason="disks-before-a-discontinuity: the abandoned sites resume them"
+)
 def test_disks_from_before_a_discontinuity_start_no_second_chain():
     run_script(Script.roll_back_before_a_discontinuity)
 
 
-@pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="inherent: a lost slot looks like an unused one")
+@pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="second-challenge-after-rollback: a lost slot is reused")
 def test_rollback_gives_a_forger_no_second_challenge():
     run_script(Script.commit_twice_across_a_rollback)
 
@@ -314,6 +411,6 @@ def test_chain_does_not_go_backward_after_the_last_site_is_revoked(seed):
     assert run_schedule(seed).violation is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inherent: no earlier witness stores that appointment")
 def test_disks_from_before_the_sites_that_follow_the_last_revoked_one_start_no_second_log():
     assert run_schedule(500212101).violation is None
+    run_script(Script.roll_back_before_the_replacement_of_all_sites)

@@ -6,6 +6,7 @@ from typing import Any
 
 import structlog
 from aiohttp import web
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
@@ -16,7 +17,7 @@ from coframe.node.keys.history_checker import build_log_head
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
 from coframe.node.recovery.pool_log import LostEntryError
-from coframe.node.recovery.replies import WitnessReply
+from coframe.node.recovery.replies import WitnessReply, format_invitation_id
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
@@ -31,10 +32,12 @@ from coframe.protocol.pool_log import (
     has_promised,
 )
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TrustRoot
 from coframe.storage.clock import get_unix_time_ms
 
 MAX_REPORT_SIZE = 256 << 10
 MIN_UPDATE_BYTES_PER_S = 10_000
+MAX_REPLACED_KEY_EPOCH_COUNT = 100  # Recoveries that began after the log's newest entry, and never resumed.
 
 logger = structlog.get_logger()
 
@@ -62,14 +65,37 @@ def _is_ahead(report: WitnessReport, state: LogState) -> bool:
     return report.head is not None and state.tail.is_behind(report.head.message.position)
 
 
+def verify_superseding_message(trust_root: TrustRoot, report: WitnessReport, state: LogState) -> Any:
+    """Return the verified promise or head that supersedes ``state``, or None.
+
+    A site of 0.5.0 keeps its epoch's first claim, whose key the pool may have replaced since. Its head then stands for
+    the claim. If the claim is later than the head, that key can advance a recovery, but only by a bounded distance.
+    """
+    if (signed := find_superseding_message(report, state)) is None:
+        return None
+    try:
+        return trust_root.verify_witness_message(signed, may_lack_log(state))
+    except RefusalError:
+        if signed is not report.promise or not may_lack_log(state):
+            raise
+        if (head := find_superseding_message(replace(report, promise=None), state)) is not None:
+            return trust_root.verify_witness_message(head, is_recovering=True)
+        if _is_ahead(report, state) and report.head is not None:  # The reply requests its log.
+            trust_root.verify_witness_message(report.head, is_recovering=True)
+            return None
+        claimed, known = signed.message.epoch, state.tail.epoch or state.mode.epoch
+        if state.is_serving or claimed.era != known.era or claimed.number > known.number + MAX_REPLACED_KEY_EPOCH_COUNT:
+            raise
+        return trust_root.verify_stored_message(signed)
+
+
 async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
     """Return the log's state, after starting a recovery if ``report`` proves that the pool has been superseded."""
     log = context.ledger.log
     if find_superseding_message(report, log.state) is None:
         return log.state
-    while (signed := find_superseding_message(report, state := await log.refresh())) is not None:
-        trust_root = context.runtime.keys.trust_root
-        verified = trust_root.verify_witness_message(signed, may_lack_log(state))
+    trust_root = context.runtime.keys.trust_root
+    while (verified := verify_superseding_message(trust_root, report, state := await log.refresh())) is not None:
         pool_id, epoch = verified.pool, verified.epoch
         if pool_id != trust_root.pool_id:
             raise RefusalError(Reason.FORBIDDEN, f"the report is of pool {pool_id}, expected {trust_root.pool_id}")
@@ -79,11 +105,12 @@ async def _check_report(context: ApiContext, report: WitnessReport) -> LogState:
 
 
 async def require_witness(call: Call, member: Member) -> None:
-    """A revoked site takes part while it counts: no other site may be able to store its revocation."""
+    """A revoked or replaced key takes part while its enrollment counts, since it may have to store its successor."""
     log = call.context.ledger.log
     if member.is_revoked and log.state.is_serving:
         changes = await log.read_witnesses(log.state)
-        if not any(member.name in change.witnesses.names for change in changes):
+        witness_id = await call.context.membership.find_witness_id(member, log.state.mode.epoch.nonce)
+        if not any(witness_id in change.witnesses.list_ids() for change in changes):
             message = f"key {call.public_key} of {member.name!r} was revoked or replaced"
             raise RefusalError(Reason.UNAUTHENTICATED, message)
 
@@ -101,7 +128,17 @@ async def _record_reply(call: Call, member: Member, report: WitnessReport, state
     else:
         return
     if report.promise is not None and report.promise.message.epoch == epoch:
-        await call.context.replies.record_reply(member.name, reply, state.final_index)
+        witness_id = await call.context.membership.find_witness_id(member, epoch.nonce if state.is_serving else None)
+        if witness_id is not None:
+            await call.context.replies.record_reply(witness_id, reply, state.final_index)
+
+
+async def record_join_attempt(context: ApiContext, invitation_hash: str) -> None:
+    """A member that asks a recovering pool to join has never been a witness, and so holds no later log."""
+    state, name = context.ledger.log.state, context.membership.get_invited_name(invitation_hash)
+    if not state.is_serving and name is not None:
+        reply = WitnessReply(state.mode.epoch.nonce, promising_key=invitation_hash)
+        await context.replies.record_reply(format_invitation_id(name), reply, state.final_index)
 
 
 def _has_update(report: WitnessReport, state: LogState) -> bool:

@@ -17,6 +17,7 @@ from coframe.node.api.approval_routes import guard_member_writes, review_setting
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.change_routes import read_change
 from coframe.node.api.interim_replies import wait_with_interim_replies
+from coframe.node.api.log_routes import record_join_attempt
 from coframe.node.api.request_ids import apply_request_once, derive_request_id
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import HeldChange, hold_change
@@ -51,10 +52,10 @@ MAX_UNENROLLED_BODY_SIZE = 2 << 10
 
 async def join_pool(call: Call) -> Member:
     async with read_change(call, JoinRequest, MAX_UNENROLLED_BODY_SIZE) as request:
+        invitation_hash = request.verify_invitation(call.public_key)
+        await record_join_attempt(call.context, invitation_hash)
         await call.context.ledger.log.require_serving()  # The invitation may be in a log that is yet to arrive.
-        return await call.context.membership.redeem_invitation(
-            request.verify_invitation(call.public_key), call.public_key
-        )
+        return await call.context.membership.redeem_invitation(invitation_hash, call.public_key)
 
 
 async def get_time(_call: Call, _: Member) -> int:

@@ -13,7 +13,6 @@ from coframe.node.api.log_uploads import decode_entries, split_segment
 from coframe.node.recovery.chain_plan import extend_unlogged_head, is_unlogged_sibling
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import (
-    AWAITED_SITES_KEY,
     HEADER_PREFIX,
     WEIGHTS_PREFIX,
     adopt_segment,
@@ -23,6 +22,7 @@ from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, DiscontinuitySigned, RecoveryPlan
 from coframe.node.recovery.pool_log import RecoveringError
 from coframe.node.recovery.status import read_recovery_status
+from coframe.node.recovery.unlogged_heads import build_sender_record
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
@@ -120,8 +120,9 @@ async def upload_headers(call: Call, member: Member) -> None:
                 extend_unlogged_head(head, (item.message for item in headers)) != head
                 or any(is_unlogged_sibling(item.message, head) for item in headers)
             )
-            if is_outdated:  # The caller may be the only holder of the weights.
-                records[AWAITED_SITES_KEY] = encode_message([member.name])
+            sender = build_sender_record(member.name, (item.message for item in headers if item.message != head))
+            if sender and not await context.runtime.metadata.get(next(iter(sender))):
+                records |= sender
             if records:
                 await store_inputs(context.ledger.log, records, head.number if head and is_outdated else None)
 

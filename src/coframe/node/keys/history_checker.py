@@ -10,8 +10,8 @@ from contextlib import suppress
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.keys.node_keys import NodeKeys
-from coframe.node.recovery.chain_plan import FIRST_LOGGED_VERSION
 from coframe.node.recovery.log_state import LogState
+from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView

@@ -5,11 +5,12 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Se
 from dataclasses import dataclass, field
 from itertools import islice
 
-from msgspec import UnsetType
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.node.recovery.inputs import list_supplied_weights, read_supplied_headers
 from coframe.node.recovery.mode import RecoveryPlan
+from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, read_senders, select_sent_headers
 from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, Ledger, RoundCarryover, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.weight_rebuilder import rebuild_weights
@@ -24,7 +25,6 @@ from coframe.storage.blobs.presence import find_blob, has_blob, is_proof_of_abse
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
-FIRST_LOGGED_VERSION = 5
 MAX_REQUESTED_ANCESTOR_COUNT = 8  # If no site has the head's weights, a site that lags may have an ancestor's.
 
 
@@ -168,14 +168,20 @@ class ChainPlanner:
         ``require_current`` raises if another node has advanced the recovery, and so may have changed the records.
         """
         stored, headers = await self._ledger.get_state(), await read_supplied_headers(self._metadata)
+        senders = await read_senders(self._metadata) if headers else {}
+        sent_headers, known_head = select_sent_headers(headers, senders), (logged_states or [stored])[-1].head
         if logged_states:
             target, first_revision = logged_states[-1], None
-            if (head := extend_unlogged_head(target.head, headers)) != target.head:
+            if (head := extend_unlogged_head(target.head, sent_headers)) != target.head:
                 target = replace(target, phase="ended", head=head)
         else:
-            headers += await self._ledger.list_revisions(stored.head.number + 1, MAX_INTEGER // 2)
-            target = replace(stored, head=extend_head(stored.head, headers))
+            written = await self._ledger.list_revisions(stored.head.number + 1, MAX_INTEGER // 2)
+            headers += written
+            target = replace(stored, head=extend_head(stored.head, [*sent_headers, *written]))
             first_revision = target.head.number + 1
+        head_senders = senders.get(hash_message(target.head)) if target.head != known_head else None
+        if head_senders:  # The other sites confirm it by sending it too.
+            first_revision = known_head.number + 1
         revert_to = (await self._ledger.get_settings()).revert_to
         changes, missing_weights, lacks_headers = None, list[BlobRef](), False
         if not await self._is_stored(stored, target) or await self._lacks_newest_blobs(stored, revert_to):
@@ -190,7 +196,7 @@ class ChainPlanner:
                 stored, target, logged_states, chain, kept_count, len(revisions), revert_to, require_current
             )
             target, revert_to = changes.state, changes.revert_to
-        has_fork = any(is_unlogged_sibling(header, target.head) for header in headers)
+        has_fork = any(is_unlogged_sibling(header, target.head) for header in sent_headers)
         has_needs = first_revision is not None or bool(missing_weights)
         plan = RecoveryPlan(
             stored_revision=stored.head.number,
@@ -203,6 +209,7 @@ class ChainPlanner:
             needs=RecoveryNeeds(first_revision, tuple(missing_weights)) if has_needs else None,
             lacks_headers=lacks_headers,
             has_fork=has_fork,
+            head_senders=tuple(sorted(head_senders)) if head_senders else UNSET,
         )
         return plan, changes
 

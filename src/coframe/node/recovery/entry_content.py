@@ -12,7 +12,7 @@ from coframe.storage.clock import get_unix_time_ms
 
 # An entry is padded to a block size that depends only on what every site knows. Any change of one member fits this
 # block, so an enrollment, a join, a key rotation and a revocation look alike.
-BLOCK_SIZE = 2560
+BLOCK_SIZE = 2816
 SIGNED_CHANGE_BLOCK_SIZE = 4096  # Replaces it in a pool that stores the request with each change.
 ROUND_BLOCK_SIZE = 5120  # Of an entry that ends a round, plus the next constant for each site.
 STANDING_BYTES_PER_SITE = 16

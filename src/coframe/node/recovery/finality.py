@@ -1,6 +1,7 @@
 """What a serving pool does with its log: it makes entries final, appoints the witnesses and writes snapshots."""
 
 import secrets
+from collections.abc import Iterable
 
 import structlog
 from msgspec.structs import replace
@@ -9,13 +10,14 @@ from coframe.node.recovery.entry_content import compute_round_block_size
 from coframe.node.recovery.log_state import WITNESSES_KEY, LogState
 from coframe.node.recovery.mode import SitesAppointed
 from coframe.node.recovery.replies import REWRITE_INTERVAL_S, ReplyTable
+from coframe.node.state.enrollments import Enrollments
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Member
 from coframe.protocol.organizations import count_organizations
 from coframe.protocol.standings import select_roster_sites
-from coframe.protocol.witnesses import WitnessChange, compute_final_index, propose_witnesses
+from coframe.protocol.witnesses import WitnessChange, compute_final_index, needs_retired_witness, propose_witnesses
 from coframe.storage.clock import get_unix_time_ms
 
 ONLINE_PERIOD_MS = 3000 * REWRITE_INTERVAL_S
@@ -25,13 +27,22 @@ logger = structlog.get_logger()
 
 
 async def list_candidates(
-    ledger: Ledger, records: Records, round_state: RoundState, members: list[Member]
+    ledger: Ledger, records: Records, round_state: RoundState, members: Iterable[Member]
 ) -> tuple[list[str], int, dict[str, str]]:
     """Return the next round's roster, its quorum and each site's organization."""
     sites = select_roster_sites(members, await records.get_standings(round_state), round_state.round_number + 1)
     config = await records.get_config((await ledger.get_settings()).config)
     organizations = {site.name: site.organization_key for site in sites}
     return list(organizations), config.rounds.compute_quorum(count_organizations(sites)), organizations
+
+
+async def awaits_retired_witness(ledger: Ledger, sites: Iterable[Member]) -> bool:
+    """Return whether a revision could become final only with a revoked or replaced site. The answer may be stale."""
+    changes, enrollments = (
+        await ledger.log.read_witnesses(ledger.log.state),
+        await ledger.enrollments.read_local_enrollments(),
+    )
+    return needs_retired_witness(changes, enrollments.collect_active_ids(sites))
 
 
 def needs_snapshot(state: LogState) -> bool:
@@ -47,7 +58,7 @@ class Finality:
         self._log = ledger.log
         self._records = records
         self._replies = replies
-        self._members: tuple[bytes | None, list[Member]] | None = None  # With their membership version.
+        self._members: tuple[bytes | None, list[Member], Enrollments] | None = None  # With their membership version.
 
     @property
     def member_count(self) -> int:
@@ -68,11 +79,19 @@ class Finality:
         """Make the next round's roster the witness set, once enough of its sites are online."""
         changes, version = await self._log.read_witnesses(state), await self._ledger.get_membership_version()
         if self._members is None or self._members[0] != version:
-            self._members = version, await self._ledger.list_members()
-        names, quorum, organizations = await list_candidates(self._ledger, self._records, round_state, self._members[1])
+            self._members = (
+                version,
+                await self._ledger.list_members(),
+                await self._ledger.enrollments.read_enrollments(),
+            )
+        _, members, enrollments = self._members
+        names, quorum, organizations = await list_candidates(self._ledger, self._records, round_state, members)
         replies, oldest_ms = self._replies.select_replies(state.mode.epoch), get_unix_time_ms() - ONLINE_PERIOD_MS
-        online_names = [name for name, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
-        if (witnesses := propose_witnesses(changes, names, quorum, online_names, organizations)) is None:
+        if state.awaits_first_sites and not enrollments.collect_active_ids(members) <= replies.keys():
+            return  # Any one site may hold a later revision of the earlier release.
+        online_ids = [witness_id for witness_id, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
+        witnesses = propose_witnesses(changes, names, quorum, online_ids, organizations, enrollments.counts)
+        if witnesses is None:
             return
         updated = replace(state, witness_version=state.sequence + 1)
         if not changes[-1].witnesses.names:

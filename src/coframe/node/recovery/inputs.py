@@ -34,7 +34,6 @@ from coframe.storage.metadata import MetadataStore
 
 HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
 WEIGHTS_PREFIX = RECOVERY_PREFIX + "weights/"  # By digest, the references of the supplied weights.
-AWAITED_SITES_KEY = RECOVERY_PREFIX + "sites"  # The names of those that may hold more than a log without witnesses.
 HELD_PREFIX = RECOVERY_PREFIX + "held/"
 BACKUP_RETENTION_KEY = RECOVERY_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
 MAX_BATCH_RECORD_COUNT = 1000
@@ -158,6 +157,10 @@ async def hold_change(log: PoolLog, change: HeldChange) -> bool:
 
 async def read_held_changes(metadata: MetadataStore) -> list[HeldChange]:
     return [decode_message(value, HeldChange) for value in (await metadata.get_prefix(HELD_PREFIX)).values()]
+
+
+async def read_held_revocations(metadata: MetadataStore) -> frozenset[str]:
+    return frozenset(name for change in await read_held_changes(metadata) for name in change.revoked_names)
 
 
 async def read_supplied_headers(metadata: MetadataStore) -> list[Revision]:

@@ -71,17 +71,17 @@ class LogState(Message, frozen=True):
 
     @property
     def awaits_first_sites(self) -> bool:
-        """Whether fewer than W sites have compared their heads with the one that an earlier release stored."""
+        """Whether a site has yet to compare its head with the one that an earlier release stored."""
         return self.unlogged_revision is not None and self.mode.epoch.era == 0
 
     def get_needs(self) -> RecoveryNeeds | None:
         """No witness vouches for the disks of an earlier release.
 
-        So until the next revision, each site is asked for its revisions from the head's number on.
+        So until the first appointment, each site is asked for its revisions from the head's number on.
         """
         if isinstance(self.mode, AwaitingWitnesses):
             return self.mode.plan.needs
-        is_unconfirmed = self.is_serving and self.pending is None and self.unlogged_revision == self.final_revision
+        is_unconfirmed = self.is_serving and self.awaits_first_sites and self.unlogged_revision == self.final_revision
         return RecoveryNeeds(self.final_revision, ()) if is_unconfirmed else None
 
     def apply_event(self, event: ModeEvent) -> "LogState":

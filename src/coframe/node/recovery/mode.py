@@ -8,6 +8,7 @@ witnesses' promises or on the root key's discontinuity, and on nothing else.
 
 from dataclasses import dataclass
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.encoding import Count, Digest, Message
@@ -28,6 +29,9 @@ class RecoveryPlan(Message, frozen=True):
     needs: RecoveryNeeds | None = None
     lacks_headers: bool = False  # The adopted head is not linked to the stored chain, so this plan abandons it.
     has_fork: bool = False  # A site holds another revision with the head's number, from a release without a log.
+    # If the head is of such a release and only sites hold it: who has sent it, and how many organizations must too.
+    head_senders: tuple[str, ...] | UnsetType = UNSET
+    missing_confirmation_count: Count | UnsetType = UNSET
 
 
 class Serving(Message, frozen=True, tag="serving"):
@@ -119,7 +123,8 @@ def advance_mode(mode: PoolMode, event: ModeEvent) -> PoolMode:
             has_newest_era = epoch.era == (log_era or 0)
             # Missing weights cost a revert, but missing headers would cost final revisions.
             has_data = plan.needs is None or (has_supplies and not plan.lacks_headers)
-            return Resuming(epoch, plan) if has_newest_era and has_data and not plan.has_fork else mode
+            is_disputed = plan.has_fork or plan.missing_confirmation_count
+            return Resuming(epoch, plan) if has_newest_era and has_data and not is_disputed else mode
         case Serving() | AwaitingWitnesses(), DiscontinuitySigned(signed, plan):
             return Resuming(mode.epoch, plan, signed) if signed.message.epoch.era > mode.epoch.era else mode
         case Resuming(epoch, _, signed), EpochStarted(plan):

@@ -13,10 +13,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.node.recovery.chain_plan import FIRST_LOGGED_VERSION, ChainChanges, ChainPlanner, find_head_after
+from coframe.node.recovery.chain_plan import ChainChanges, ChainPlanner, find_head_after
 from coframe.node.recovery.entry_content import EventKind, compute_round_block_size, decrypt_content
+from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.inputs import (
-    AWAITED_SITES_KEY,
     BACKUP_RETENTION_KEY,
     MAX_BATCH_RECORD_COUNT,
     apply_held_changes,
@@ -30,12 +30,13 @@ from coframe.node.recovery.mode import (
     EpochStarted,
     InputChanged,
     LogInstalled,
-    RecoveryPlan,
     RepliesCounted,
     Resuming,
 )
 from coframe.node.recovery.pool_log import FIRST_WITNESSES, LostEntryError, PoolLog
-from coframe.node.recovery.replies import ReplyTable, WitnessReply
+from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
+from coframe.node.recovery.replies import ReplyTable
+from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, count_missing_confirmations
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
 from coframe.node.state.ledger import Ledger, RoundState, advance_settings, format_numbered_key
@@ -46,10 +47,9 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.witnesses import MissingPromises, WitnessChange, WitnessSet, find_missing_promises
+from coframe.protocol.witnesses import WitnessChange, WitnessSet, choose_witnesses
 from coframe.storage.blobs.presence import has_blob
 from coframe.storage.clock import get_unix_time_ms
-from coframe.storage.metadata import MetadataStore
 
 LOST_ROUND_CONCURRENCY = 8
 LOST_ROUNDS_PER_TRANSACTION = 64
@@ -99,35 +99,6 @@ class _ReplayedLog:
     final_revisions: set[int]  # Those that a final entry publishes.
 
 
-async def read_awaited_witnesses(metadata: MetadataStore, log: PoolLog, state: LogState) -> tuple[WitnessChange, ...]:
-    """Before the first appointment no site is a witness, so the pool awaits each one that may hold a later revision."""
-    changes = await log.read_witnesses(state)
-    if (state.tail.epoch is None or state.tail.epoch.era == 0) and (value := await metadata.get(AWAITED_SITES_KEY)):
-        names = decode_message(value, tuple[str, ...])
-        return (WitnessChange(0, WitnessSet(names, 1, len(names))),)
-    return changes
-
-
-def find_missing_replies(
-    changes: tuple[WitnessChange, ...],
-    final_index: int,
-    members: Iterable[Member],
-    replies: Mapping[str, WitnessReply],
-    plan: RecoveryPlan | None = None,
-) -> MissingPromises | None:
-    """Return the promises that are missing. With ``plan``, one counts only once its witness has supplied the needs."""
-    promised = [
-        member
-        for member in members
-        if (reply := replies.get(member.name)) is not None
-        and member.public_key is not None
-        and reply.promising_key == member.public_key
-        and (plan is None or plan.needs in (None, reply.supplied))
-    ]
-    has_administrator = any(member.is_active_administrator for member in promised)
-    return find_missing_promises(changes, final_index, {member.name for member in promised}, has_administrator)
-
-
 def diff_member_records(
     stored: Mapping[str, bytes], adopted: Mapping[str, bytes]
 ) -> tuple[dict[str, bytes], list[str]]:
@@ -152,7 +123,7 @@ class Recovery:
         self._records = records
         self._replies = replies
         self._planner = ChainPlanner(runtime.metadata, runtime.blobs, pool_ledger, records)
-        self._members: tuple[int, list[Member]] | None = None  # With the log state's sequence.
+        self._counter: tuple[int, PromiseCounter] | None = None  # With the log state's sequence.
 
     async def _replay_log(self, state: LogState) -> _ReplayedLog:
         replayed = _ReplayedLog({}, [], set())
@@ -190,6 +161,10 @@ class Recovery:
             await writer.commit(replace(writer.state, rewrite_count=writer.state.rewrite_count + 1), {})
         await writer.delete_records([*deletions, *index_deletions])
         plan, _ = await self._planner.plan_recovery(replayed.round_states, writer.require_current)
+        if plan.head_senders:
+            round_state, members = await self._ledger.get_state(), await self._ledger.list_members()
+            candidates = choose_witnesses(*await list_candidates(self._ledger, self._records, round_state, members))
+            plan = replace(plan, missing_confirmation_count=count_missing_confirmations(candidates, plan.head_senders))
         updated = replace(writer.state.apply_event(LogInstalled(plan)), witness_version=writer.state.sequence + 1)
         await writer.commit(updated, {ledger.MEMBERSHIP_VERSION_KEY: b"%d" % updated.witness_version})
 
@@ -219,11 +194,9 @@ class Recovery:
         return replace(settings, config=await self._records.store_message(config))
 
     async def count_replies(self, state: LogState, mode: AwaitingWitnesses) -> None:
-        if self._members is None or self._members[0] != state.sequence:
-            self._members = state.sequence, await self._ledger.list_members()
-        changes = await read_awaited_witnesses(self._runtime.metadata, self._log, state)
-        replies = self._replies.select_replies(mode.epoch)
-        find_missing = partial(find_missing_replies, changes, state.final_index, self._members[1], replies)
+        if self._counter is None or self._counter[0] != state.sequence:
+            self._counter = state.sequence, await read_promise_counter(self._runtime.metadata, self._ledger, state)
+        find_missing = partial(self._counter[1].find_missing_replies, self._replies.select_replies(mode.epoch))
         log_era = state.tail.epoch.era if state.tail.epoch else None
         updated = state.apply_event(RepliesCounted(log_era, find_missing() is None, find_missing(mode.plan) is None))
         if updated != state:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from coframe.node.recovery.log_state import REPLY_PREFIX
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message
 from coframe.protocol.pool_log import Epoch, RecoveryNeeds
+from coframe.protocol.witnesses import ENROLLMENT_SEPARATOR
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.batching import FLUSH_TICK_S
 
@@ -19,13 +20,20 @@ REWRITE_INTERVAL_S = 300.0  # A reply that changes no decision is stored only th
 
 
 class WitnessReply(Message, frozen=True, omit_defaults=True):
-    """A member's newest report in one epoch."""
+    """A member's newest report in one epoch. It is stored under the member's witness ID."""
 
     nonce: Digest  # Of the epoch.
     index: Count = 0  # Acknowledged.
     polled_at_ms: Count = 0  # Unix time of a long poll. Only the choice of new witnesses uses it.
-    promising_key: Digest | None = None  # Set in a promise. It counts only if the adopted log has this key.
+    promising_key: Digest | None = (
+        None  # Set in a promise. It counts only if the adopted log has this key or invitation.
+    )
     supplied: RecoveryNeeds | None = None
+
+
+def format_invitation_id(name: str) -> str:
+    """Return the ID under which a join attempt is stored, so that it replaces no witness's reply."""
+    return f"{name}{ENROLLMENT_SEPARATOR}invited"
 
 
 class ReplyRecorder:

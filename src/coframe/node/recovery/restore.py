@@ -1,15 +1,13 @@
 """The log records with which a restored pool starts. From there on a restore is a start from old disks."""
 
 import secrets
-from collections.abc import Iterable
 
-from coframe.node.recovery.inputs import AWAITED_SITES_KEY, BACKUP_RETENTION_KEY, build_entry_records
+from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
 from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState, LogTail
 from coframe.node.recovery.mode import AdoptingLog
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.node_set import HELD_NODE_REQUEST_KEY
 from coframe.protocol.encoding import encode_message
-from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_log import Epoch, LogSegment, choose_next_epoch
 from coframe.storage.metadata import MetadataStore
 
@@ -19,24 +17,21 @@ EARLIER_RETENTION_KEY = "restore/retention"
 EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
 
 
-def build_restore_records(log: LogSegment | None, head_revision: int, members: Iterable[Member]) -> dict[str, bytes]:
-    """A backup of a release before 0.5.0 has no ``log``. An invited site may have joined since."""
+def build_restore_records(log: LogSegment | None, head_revision: int) -> dict[str, bytes]:
+    """A backup of a release before 0.5.0 has no ``log``."""
     if log is None:
         epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
     else:
         head, (tail, records) = log.head.message, build_entry_records(log.entries)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
     records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
-    if names := sorted(member.name for member in members if member.role is Role.SITE and not member.is_revoked):
-        records[AWAITED_SITES_KEY] = encode_message(names)
     return records | {LOG_STATE_KEY: encode_message(LogState(0, AdoptingLog(epoch), tail, final_index, head_revision))}
 
 
 async def continue_earlier_recovery(metadata: MetadataStore) -> None:
     """A pool that a release before 0.5.0 left read-only continues as a restored one, and not as a current one."""
     if await metadata.get(EARLIER_READ_ONLY_KEY) is not None:
-        ledger = Ledger(metadata)
-        puts = build_restore_records(None, (await ledger.get_state()).head.number, await ledger.list_members())
+        puts = build_restore_records(None, (await Ledger(metadata).get_state()).head.number)
         if (retention := await metadata.get(EARLIER_RETENTION_KEY)) is not None:
             puts[BACKUP_RETENTION_KEY] = retention
         await metadata.transact({LOG_STATE_KEY: None}, puts, EARLIER_PREFIXES)

@@ -1,16 +1,18 @@
 """For whom the pool waits, and what the administrator can do about it."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses
-from coframe.node.recovery.procedure import find_missing_replies, read_awaited_witnesses
+from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
 from coframe.node.recovery.replies import read_replies
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.protocol.recovery import RecoveryStatus
-from coframe.protocol.witnesses import MissingPromises, choose_witnesses
+from coframe.protocol.witnesses import MissingPromises, choose_witnesses, get_witness_name, needs_retired_witness
 from coframe.replay.explanation import format_names
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
@@ -34,51 +36,76 @@ async def read_recovery_status(
             lost_round_count=plan.lost_round_count,
             has_fork=plan.has_fork and not state.is_serving,
         )
-    missing = None
     if isinstance(mode, AwaitingWitnesses):
-        missing = await _find_missing_promises(metadata, ledger, state, mode)
-    elif state.is_serving and state.pending and get_unix_time_ms() > state.pending.time_ms + FINALITY_GRACE_PERIOD_MS:
-        status = replace(status, state="awaiting_acknowledgments")
-        missing = await _find_missing_acknowledgments(metadata, ledger, records, state, state.pending.index)
-    elif state.is_serving and not state.is_head_known:
-        status = replace(status, state="awaiting_acknowledgments")  # The sites that have promised are storing it.
+        return await _add_missing_promises(metadata, ledger, state, mode, status)
+    return await _add_missing_acknowledgments(metadata, ledger, records, state, status) if state.is_serving else status
+
+
+def _add_missing(status: RecoveryStatus, missing: MissingPromises | None, counter: PromiseCounter) -> RecoveryStatus:
     if missing is None:
         return status
+    enrolled_ids = {counter.enrollments.get_current_id(item.name) for item in counter.members if not item.is_revoked}
     return replace(
         status,
         missing_site_count=missing.site_count,
-        pending_sites=missing.site_names,
+        pending_sites=tuple(sorted(set(map(get_witness_name, missing.witness_ids)))),
+        retired_sites=tuple(sorted(set(map(get_witness_name, set(missing.witness_ids) - enrolled_ids)))),
         needs_administrator=missing.needs_administrator,
     )
 
 
-async def _find_missing_promises(
-    metadata: MetadataStore, ledger: Ledger, state: LogState, mode: AwaitingWitnesses
-) -> MissingPromises | None:
-    changes, members = await read_awaited_witnesses(metadata, ledger.log, state), await ledger.list_members()
-    replies = await read_replies(metadata, mode.epoch)
-    missing = find_missing_replies(changes, state.final_index, members, replies, mode.plan)
-    if missing is None and (mode.plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era):
-        names = tuple(member.name for member in members if member.is_active_site and member.name not in replies)
-        return MissingPromises(1, names, False)  # Any site may hold the headers, or the log of that era.
-    return missing
+def _list_other_sites(counter: PromiseCounter, present_ids: Collection[str]) -> tuple[str, ...]:
+    return tuple(sorted(counter.enrollments.collect_active_ids(counter.members).difference(present_ids)))
 
 
-async def _find_missing_acknowledgments(
-    metadata: MetadataStore, ledger: Ledger, records: Records, state: LogState, index: int
-) -> MissingPromises | None:
-    sets = [change.witnesses for change in await ledger.log.read_witnesses(state) if change.witnesses.names]
+async def _add_missing_promises(
+    metadata: MetadataStore, ledger: Ledger, state: LogState, mode: AwaitingWitnesses, status: RecoveryStatus
+) -> RecoveryStatus:
+    counter, replies = await read_promise_counter(metadata, ledger, state), await read_replies(metadata, mode.epoch)
+    missing, plan = counter.find_missing_replies(replies, mode.plan), mode.plan
+    if missing is not None:
+        status = replace(status, awaits_all_members=any(not change.witnesses.names for change in counter.changes))
+    elif plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era:
+        # Any site may hold the headers, or the log of that era.
+        missing = MissingPromises(1, _list_other_sites(counter, replies), False)
+    elif plan.missing_confirmation_count:
+        sender_ids = [counter.enrollments.get_current_id(name) for name in plan.head_senders or ()]
+        missing = MissingPromises(plan.missing_confirmation_count, _list_other_sites(counter, sender_ids), False)
+    if plan.missing_confirmation_count:
+        status = replace(status, unconfirmed_senders=plan.head_senders or ())
+    return _add_missing(status, missing, counter)
+
+
+async def _add_missing_acknowledgments(
+    metadata: MetadataStore, ledger: Ledger, records: Records, state: LogState, status: RecoveryStatus
+) -> RecoveryStatus:
+    waiting, changes = replace(status, state="awaiting_acknowledgments"), await ledger.log.read_witnesses(state)
+    is_withheld = state.pending is not None and get_unix_time_ms() > state.pending.time_ms + FINALITY_GRACE_PERIOD_MS
+    if is_withheld or not state.is_head_known:  # In the second case, the sites that have promised are storing it.
+        status = waiting
+    if not (is_withheld or state.awaits_first_sites or len(changes) > 1):
+        return status
+    counter, replies = (
+        await read_promise_counter(metadata, ledger, state),
+        await read_replies(metadata, state.mode.epoch),
+    )
+    if state.awaits_first_sites:
+        absent_ids = _list_other_sites(counter, replies)
+        missing = MissingPromises(len(absent_ids), absent_ids, False)
+        return _add_missing(replace(waiting, awaits_all_members=True), missing, counter) if absent_ids else status
+    if not is_withheld and not needs_retired_witness(changes, counter.enrollments.collect_active_ids(counter.members)):
+        return status
+    sets = [change.witnesses for change in changes if change.witnesses.names]
     if not sets:
-        round_state, members = await ledger.get_state(), await ledger.list_members()
-        sets = [choose_witnesses(*await list_candidates(ledger, records, round_state, members))]
-    stored_names = {
-        name for name, reply in (await read_replies(metadata, state.mode.epoch)).items() if reply.index >= index
-    }
+        candidates = await list_candidates(ledger, records, await ledger.get_state(), counter.members)
+        sets = [choose_witnesses(*candidates, counter.enrollments.counts)]
+    index = state.pending.index if state.pending is not None and is_withheld else changes[-1].index
+    stored_ids = {witness_id for witness_id, reply in replies.items() if reply.index >= index}
     for witnesses in sets:
-        if missing_count := witnesses.count_missing_writes(stored_names):
-            names = sorted(name for group in witnesses.list_absent_groups(stored_names) for name in group)
-            return MissingPromises(missing_count, tuple(names), False)
-    return None
+        if missing_count := witnesses.count_missing_writes(stored_ids):
+            absent_ids = tuple(witness_id for group in witnesses.list_absent_groups(stored_ids) for witness_id in group)
+            return _add_missing(waiting, MissingPromises(missing_count, absent_ids, False), counter)
+    return status
 
 
 def describe_recovery(status: RecoveryStatus) -> str | None:
@@ -95,12 +122,31 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."
-    sites = f"{status.missing_site_count} more of these sites: {format_names(status.pending_sites) or 'none is left'}"
+    kind = "members" if status.awaits_all_members else "sites"
+    sites = f"{status.missing_site_count} more of these {kind}: {format_names(status.pending_sites) or 'none is left'}"
+    if status.unconfirmed_senders:
+        return (
+            f"The pool is read-only, since only {format_names(status.unconfirmed_senders)} sent revision "
+            f"{status.head_revision}, which a stolen disk of a release before 0.5.0 could sign. It waits for {sites}. "
+            "If the revision is genuine, start the nodes from the disks that have it, or keep it with `coframe pool "
+            "reconcile --abandon-sites`. Otherwise run `coframe pool revoke` for each sender."
+        )
     if status.state == "recovering":
         cause = f"The pool is read-only, since its nodes may have started from old disks. It waits for {sites}"
+        loss = "gives up whatever only they have stored"
+    elif status.awaits_all_members:
+        cause = f"No round opens while a site may hold a later revision of the earlier release. It waits for {sites}"
+        loss = "gives up whatever only they have stored"
     else:
-        cause = f"The newest revision is withheld, and no round opens, until it is stored by {sites}"
-    return (
-        f"{cause}. Have them start `coframe site run`. If they are gone for good, run `coframe pool reconcile "
-        "--abandon-sites`, which gives up whatever only they have stored."
-    )
+        cause = f"No round opens, and any new revision is withheld, until the pool's log is stored by {sites}"
+        loss = "replaces them as witnesses and keeps every revision"
+    remedy = "Have them start `coframe site run`"
+    if status.state == "recovering" and status.awaits_all_members:
+        remedy += "; an invited member must run `coframe site join`, and an administrator `coframe pool reconcile`"
+    if status.retired_sites:
+        remedy += (
+            f". For {format_names(status.retired_sites)}, that is the daemon with the revoked or replaced key, which "
+            "can do nothing else with it"
+        )
+    last_resort = f"Only if they are gone for good, run `coframe pool reconcile --abandon-sites`, which {loss}."
+    return f"{cause}. {remedy}. {last_resort}"

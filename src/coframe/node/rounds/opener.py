@@ -16,6 +16,7 @@ from coframe.formats.budget import describe_shortening
 from coframe.model.layout import get_parameter_count
 from coframe.node.control import ControlClient
 from coframe.node.keys.cosigning import list_cosigners, merge_regions, request_from_any
+from coframe.node.recovery.finality import awaits_retired_witness
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, Proposal, RecordBuilder, describe_roster
 from coframe.node.rounds.timer import compute_opening_delay_s
@@ -38,6 +39,7 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 FIRST_SITES_CAUSE = "too few upgraded sites are running to confirm the revision that the earlier release stored"
+RETIRED_WITNESS_CAUSE = "no revision can become final until revoked or reissued sites have stored their replacement"
 FULL_POOL_REMEDY = "Add disk space, or set storage.archive_url or storage.retention_round_count in each node.toml"
 
 logger = structlog.get_logger()
@@ -134,6 +136,8 @@ class Opener:
             return self._report_blocking_cause(FIRST_SITES_CAUSE)
         if self._organization_count < (quorum := config.rounds.quorum):
             return self._report_blocking_cause(f"fewer organizations than the quorum of {quorum} have a site")
+        if delay_s == 0 and await awaits_retired_witness(self._ledger, self._sites.values()):
+            return self._report_blocking_cause(RETIRED_WITNESS_CAUSE)
         available = self._peers.get_available_nodes()
         if (node_count := sum(heartbeat.has_capacity for heartbeat in available.values())) < self._peers.majority:
             is_full = self._peers.is_full

@@ -34,6 +34,7 @@ from coframe.node.state.change_records import (
     decode_changes,
 )
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
+from coframe.node.state.enrollments import ENROLLMENTS_PREFIX, EnrollmentRecords
 from coframe.node.state.node_set import NODE_REQUEST_KEY
 from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
 from coframe.protocol.administration import CarryoverClaim, build_first_anchor
@@ -102,6 +103,7 @@ LOGGED_PREFIXES = (
     REVERT_ROUND_KEY,
     MEMBER_PREFIX,
     KEY_WITHDRAWAL_PREFIX,
+    ENROLLMENTS_PREFIX,
     CONFIG_PREFIX,
     CARRYOVER_KEY,
     WITNESSES_KEY,
@@ -110,7 +112,7 @@ LOGGED_PREFIXES = (
     AUTHORITY_PREFIX,
     NODE_REQUEST_KEY,
 )
-MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
+MEMBERS_PER_TRANSACTION = 500  # Up to seven operations each.
 
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
@@ -284,6 +286,7 @@ class Ledger:
         """Logged writes need ``keys``."""
         self._metadata, self._keys = metadata, keys
         self.log = PoolLog(metadata, keys, LOGGED_PREFIXES)
+        self.enrollments = EnrollmentRecords(metadata)
 
     async def _get_message(self, key: str, message_type: type[MessageT]) -> MessageT | None:
         value = await self._metadata.get(key)
@@ -643,6 +646,13 @@ class Ledger:
         name = await self._metadata.get(MEMBER_KEY_PREFIX + public_key)
         return None if name is None else await self.get_member(name.decode())
 
+    async def find_witness_id(self, name: str, public_key: str) -> str | None:
+        """Return the witness ID of the authenticated ``public_key``, or None if a rotation has replaced that key."""
+        current_id = await self.enrollments.get_current_id(name)
+        member = await self.get_member(name)  # If it still has the key, no reissue lies between the two reads.
+        is_current = member is not None and member.public_key == public_key
+        return current_id if is_current else await self.enrollments.get_replaced_id(public_key)
+
     async def list_members(self) -> list[Member]:
         values = await self._metadata.get_prefix(MEMBER_PREFIX)
         return [decode_message(values[key], Member) for key in sorted(values)]
@@ -685,6 +695,7 @@ class Ledger:
         if is_own_key:
             events = [describe_own_key_change(*change) for change in changes]
         else:
+            puts |= await self.enrollments.build_reissue_records(changes)
             events = [event for change in changes for event in describe_member_change(*change)]
         return await self.log.transact(
             expected,

@@ -45,6 +45,7 @@ class Membership:
         self._by_name: dict[str, Member] = {}
         self._names_by_key: dict[str, str] = {}
         self._names_by_invitation: dict[str, str] = {}
+        self._witness_ids: dict[str, tuple[str, str, str | None]] = {}  # By name, with an epoch's nonce and a key.
         self._changes = Notifier()
         self.change_count = 0  # Increases with each change of this copy.
         self.reader_write_count = 0
@@ -77,7 +78,25 @@ class Membership:
             # The copy may lag behind an enrollment on another node, so only the store can justify a refusal.
             self._lookup_budget.consume_token("requests with unknown or revoked keys")
             member = await self._ledger.find_member(public_key)
+            if admits_revoked and (member is None or member.public_key != public_key):
+                member = await self._ledger.enrollments.find_previous_holder(public_key) or member
         return _require_key(member, public_key, admits_revoked)
+
+    async def find_witness_id(self, member: Member, epoch_nonce: str | None) -> str | None:
+        """A key's enrollment is fixed while the pool serves one epoch. ``epoch_nonce`` is None during a recovery."""
+        public_key = member.public_key or ""
+        nonce, known_key, witness_id = self._witness_ids.get(member.name, ("", "", None))
+        if (nonce, known_key) != (epoch_nonce, public_key):
+            witness_id = await self._ledger.find_witness_id(member.name, public_key)
+            if epoch_nonce is not None and witness_id is not None:
+                self._witness_ids[member.name] = epoch_nonce, public_key, witness_id
+        return witness_id
+
+    def get_invited_name(self, invitation_hash: str) -> str | None:
+        """Return the member that has yet to redeem the invitation, by this process's copy."""
+        member = self._by_name.get(self._names_by_invitation.get(invitation_hash, ""))
+        is_invited = member is not None and (member.invitation_hash, member.public_key) == (invitation_hash, None)
+        return member.name if member is not None and is_invited else None
 
     async def fetch_current_member(self, caller: Member) -> Member:
         """Authenticate ``caller`` again by a linearizable read, which needs a quorum."""
@@ -263,6 +282,8 @@ def build_caller_condition(caller: Member, admits_revoked: bool = False) -> Writ
     """Return the condition that ends a request's writes once its key is revoked or replaced, or has another role."""
 
     def check_record(value: bytes | None) -> None:
+        if admits_revoked and caller.is_revoked:  # It may stand for an earlier enrollment, which has no record.
+            return
         member = None if value is None else decode_message(value, Member)
         if (role := _require_key(member, caller.public_key, admits_revoked).role) != caller.role:
             raise RefusalError(Reason.FORBIDDEN, f"the role of {caller.name!r} changed from {caller.role} to {role}")

@@ -1,0 +1,67 @@
+"""Whose promises a recovery needs, and which replies count as one."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from coframe.node.recovery.inputs import read_held_revocations
+from coframe.node.recovery.log_state import LogState
+from coframe.node.recovery.mode import RecoveryPlan
+from coframe.node.recovery.replies import WitnessReply
+from coframe.node.state.enrollments import Enrollments
+from coframe.node.state.ledger import Ledger
+from coframe.protocol.members import Member, Role
+from coframe.protocol.witnesses import MissingPromises, WitnessChange, find_missing_promises
+from coframe.storage.metadata import MetadataStore
+
+
+@dataclass(frozen=True)
+class PromiseCounter:
+    """Describes the installed log, and so holds for one sequence number of the log state."""
+
+    changes: Sequence[WitnessChange]
+    final_index: int
+    members: Sequence[Member]
+    enrollments: Enrollments
+    held_revocations: frozenset[str] = frozenset()
+
+    def find_missing_replies(
+        self, replies: Mapping[str, WitnessReply], plan: RecoveryPlan | None = None
+    ) -> MissingPromises | None:
+        """With ``plan``, a promise counts only once its witness has supplied the needs.
+
+        Only the promising key says whose a promise is, since an earlier log may have given it to another enrollment.
+        """
+        get_id, invited = self.enrollments.get_current_id, [item for item in self.members if item.public_key is None]
+        ids_by_key = {member.public_key: get_id(member.name) for member in self.members if member.public_key}
+        ids_by_key |= self.enrollments.replaced_ids
+        supplying_keys = {
+            reply.promising_key for reply in replies.values() if plan is None or plan.needs in (None, reply.supplied)
+        }
+        promised_ids = {witness_id for key, witness_id in ids_by_key.items() if key in supplying_keys}
+        # A member that asks to join has no log, and nothing to supply.
+        invitation_hashes = {reply.promising_key for reply in replies.values()} - {None}
+        promised_ids |= {get_id(member.name) for member in invited if member.invitation_hash in invitation_hashes}
+        has_administrator = any(
+            member.is_active_administrator and member.public_key in supplying_keys for member in self.members
+        )
+        enrolled_ids = [get_id(member.name) for member in self._list_possible_holders()]
+        return find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
+
+    def _list_possible_holders(self) -> list[Member]:
+        """Return the sites that a later entry may have appointed, and the administrators who may have enrolled more.
+
+        A site that was revoked during this recovery is among them. A sole administrator is awaited as such.
+        """
+        administrators = [item for item in self.members if item.role is Role.ADMINISTRATOR and not item.is_revoked]
+        sites = [
+            member
+            for member in self.members
+            if member.role is Role.SITE and (not member.is_revoked or member.name in self.held_revocations)
+        ]
+        return sites + administrators * (len(administrators) > 1)
+
+
+async def read_promise_counter(metadata: MetadataStore, ledger: Ledger, state: LogState) -> PromiseCounter:
+    changes, members = await ledger.log.read_witnesses(state), await ledger.list_members()
+    enrollments, held_revocations = await ledger.enrollments.read_enrollments(), await read_held_revocations(metadata)
+    return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations)
