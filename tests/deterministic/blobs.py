@@ -104,6 +104,11 @@ class SimulatedBlobStore:
     async def get_submissions(self, blobs: Sequence[BlobRef]) -> list[memoryview]:
         return await asyncio.gather(*map(self.get, blobs))
 
+    async def has_enough_pieces(self, blob: BlobRef) -> bool:
+        return any(
+            blob in self._world.nodes[index].disk for index in self._world.list_connected_nodes(self._host.index)
+        )
+
     async def get_local_path(self, blob: BlobRef) -> None:
         await self.get(blob)
 

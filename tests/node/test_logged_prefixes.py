@@ -19,6 +19,7 @@ DISPOSABLE_PREFIXES = {
     "member_generations/": "only compared, and a rate limit",
     "completed_requests/": "a repeated request is still checked against the logged members and settings",
     "slots/": "the sites submit again, and an audit that a recovery interrupts is no offense",
+    "interrupted_audits": "each recovery derives it from the slots",
     "attempts/": "listed in a report, without a verdict",
     "elapsed/": "an earlier time only lengthens the round",
     "proposals/": "a proposal changes nothing without an approval",

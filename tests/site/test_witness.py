@@ -145,6 +145,29 @@ async def test_prefetched_revision_that_a_recovery_replaces_is_not_adopted(pool,
         assert site.get_head() != abandoned
 
 
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize("is_recovery_first", [True, False])
+async def test_dropped_delta_is_evidence_unless_a_recovery_may_have_lost_it(
+    pool, create_site, tmp_path, is_recovery_first, is_published
+):
+    pool.open_round()
+    async with create_site() as site:
+        submission = await site.prepare_submission(await site.wait_for_round())
+        await site.witness.synchronize_log()
+        await site.answer_audit(submission, await site.submit(submission))
+    steps = [pool.log.begin_recovery, pool.log.finish_recovery]
+    steps.insert(2 * is_recovery_first, lambda: pool.end_round(omit_submission=True, is_published=is_published))
+    for make_step in steps:
+        make_step()
+    async with create_site() as site:
+        entry = await site.finish_round(await site.wait_for_outcome(1))
+    # Only an entry with a revision shows in which epoch its round ended.
+    if is_recovery_first or not is_published:
+        assert (entry.verdict.refusal.reason, load_evidence(tmp_path)) == (Reason.ROUND_LOST, {})
+    else:
+        assert entry.error_code == Violation.DROPPED_DELTA
+
+
 async def test_delta_with_a_receipt_is_sent_again_after_a_recovery(pool, nodes, create_site):
     async with create_site() as site:
         pool.open_round()

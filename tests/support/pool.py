@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterable, Sequence
 from contextlib import (
     AsyncExitStack,
+    suppress,
 )
 from functools import cached_property
 from pathlib import Path
@@ -22,6 +23,7 @@ from coframe.client.witness import Witness
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
 from coframe.protocol.api import RoundOutcome
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.recovery import RecoveryStatus
@@ -79,6 +81,7 @@ class PoolFixture(AsyncExitStack):
         self.push_async_callback(self.administrator.close)
         self.sites: dict[str, SiteClient] = {}
         self._starts_witness = starts_witness
+        self._member_clients: list[PoolClient] = []
 
     @cached_property
     def witness(self) -> Witness:
@@ -88,7 +91,21 @@ class PoolFixture(AsyncExitStack):
     async def __aenter__(self) -> Self:
         if self._starts_witness:
             await self.enter_async_context(self.witness)
+            self.callback(asyncio.create_task(self._answer_recoveries()).cancel)
         return self
+
+    async def _answer_recoveries(self) -> None:
+        """A pool without witnesses awaits all members. These send no long poll, so the pool never appoints them."""
+        while True:
+            await self.witness.changes.wait_until(lambda: self.witness.is_recovering)
+            for client in list(self._member_clients):
+                witness = Witness(client)
+                try:
+                    with suppress(CoframeError):
+                        await witness.synchronize_log()
+                finally:
+                    await witness.close()
+            await asyncio.sleep(0.5)
 
     async def start_nodes(self) -> None:
         self.cluster = await self.enter_async_context(LocalCluster(self.directory))
@@ -108,6 +125,7 @@ class PoolFixture(AsyncExitStack):
         clients = [await self.create_client(name) for name in names]
         members = [Member(client.credentials.name, role, client.credentials.key.public_key) for client in clients]
         await self.administrator.put_members(members)
+        self._member_clients += clients * (role in (Role.SITE, Role.ADMINISTRATOR))
         return clients
 
     def get_site_directory(self, name: str) -> Path:

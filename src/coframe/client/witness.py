@@ -67,7 +67,7 @@ class Witness:
         self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
         self.changes = Notifier()
         self.supply_lock = asyncio.Lock()  # Held while headers or weights are uploaded.
-        self._is_recovering = False  # As of the newest reply.
+        self.is_recovering = False  # As of the newest reply.
         self._client, self._file, self._supply_data = client, file, supply_data
         monitor = client.connection.monitor
         options = dataclasses.replace(
@@ -112,7 +112,7 @@ class Witness:
         """Store the pool's present log, and wait up to ``timeout_s`` until it is final."""
         deadline = time.monotonic() + timeout_s
         await self.synchronize_log()
-        if self._is_recovering or self.log.head is None:
+        if self.is_recovering or self.log.head is None:
             return Durability.NODES
         epoch, index = self.log.head.message.position
         while 0 < self.log.final_index < index and time.monotonic() < deadline:  # At 0, no site is a witness yet.
@@ -150,7 +150,7 @@ class Witness:
         log, supplied = self.log, self._supplied
         update = await self._send_report(wait_ms)
         await self._store_update(update)
-        self._is_recovering = update.is_recovering
+        self.is_recovering = update.is_recovering
         if update.is_log_requested:
             await self._upload_log()
             await asyncio.sleep(MIN_POLL_INTERVAL_S)  # The node may not have seen the upload yet.

@@ -23,19 +23,19 @@ from coframe.protocol.challenges import verify_challenge
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_log import Epoch
-from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundRecord, derive_trace_context
+from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundRecord, Verdict, derive_trace_context
 from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import RoundAbandonedError, build_abandoned_entry
 from coframe.site.advice import classify_failure
 from coframe.site.chain import LAGGING_NODE_DELAY_S
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.disclosure_policy import check_submission, check_submission_rate
-from coframe.site.evidence import save_evidence
+from coframe.site.evidence import Violation, save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.readers import accept_readers, fetch_reader_history
-from coframe.site.reports import check_outcome
+from coframe.site.reports import LOST_IN_RECOVERY, check_outcome, has_recovered_before_end
 from coframe.site.state import MAX_HISTORY_LENGTH, UNCHECKED_CODE, HistoryEntry, PendingSubmission
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
@@ -392,7 +392,8 @@ class SiteClient(PoolFollower):
 
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
-        self._submission_epoch, self._newest_submission = self.witness.get_epoch(), submission
+        epoch = self._submission_epoch = self.witness.get_epoch()
+        self._newest_submission = submission
         self.pool.connection.set_uploading(True)
         status = await self.pool.submit_payload(submission.commitment, submission.payload, before_chunk)
         commitment = submission.commitment.message
@@ -400,8 +401,10 @@ class SiteClient(PoolFollower):
         if status.receipt is None or status.receipt.message != expected:
             raise IntegrityError(f"the pool returned the receipt {status.receipt}, expected {expected}")
         pending = self.store.state.pending
-        if pending is not None and pending.commitment == submission.commitment and pending.receipt is None:
-            await self.store.update_state(pending=replace(pending, receipt=status.receipt))
+        if pending is not None and pending.commitment == submission.commitment:
+            updated = replace(pending, receipt=pending.receipt or status.receipt, receipt_epoch=epoch or UNSET)
+            if updated != pending:
+                await self.store.update_state(pending=updated)
         return status
 
     async def answer_audit(
@@ -446,6 +449,10 @@ class SiteClient(PoolFollower):
             receipt = outcome.submission.receipt
         record = None if pending is None else pending.record
         verdict, evidence = (None, None) if receipt is None else await check_outcome(pool, outcome, receipt, record)
+        if evidence is not None and evidence.violation is Violation.DROPPED_DELTA and pending and pending.receipt_epoch:
+            await self.witness.fetch_current_log()
+            if has_recovered_before_end(self.witness.log, pending.receipt_epoch, outcome):
+                verdict, evidence = Verdict(LOST_IN_RECOVERY), None
         if receipt is None and isinstance(failure, RefusalError) and failure.reason == Reason.LATE:
             failure = self.delay_cause or failure
         error_code = error_message = None

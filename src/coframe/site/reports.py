@@ -12,10 +12,13 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.hash_tree import is_included
+from coframe.protocol.pool_log import Epoch, WitnessLog
 from coframe.protocol.report_proofs import ReportProof
-from coframe.protocol.rounds import Receipt, ReportSummary, RoundRecord, Submission, Verdict
+from coframe.protocol.rounds import Receipt, Refusal, ReportSummary, RoundRecord, Submission, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.site.evidence import Evidence, Violation
+
+LOST_IN_RECOVERY = Refusal(Reason.ROUND_LOST, "the pool's nodes restarted after the receipt, and have lost the delta")
 
 
 class CheckedVerdict(NamedTuple):
@@ -84,6 +87,15 @@ async def _fetch_proof(
             return await fetch_from_one_node()
         pool.connection.leave_node(pool.connection.node_index)
     return await fetch_from_one_node()
+
+
+def has_recovered_before_end(log: WitnessLog, receipt_epoch: Epoch, outcome: RoundOutcome) -> bool:
+    """Return whether the round may have ended in a later epoch. Old disks then lose the delta of an absent site."""
+    revision = outcome.revision.message if outcome.revision else None
+    entry = next((item for item in log.entries if revision is not None and item.revision == revision), None)
+    if entry is not None:
+        return entry.epoch > receipt_epoch
+    return log.head is not None and log.head.message.epoch > receipt_epoch
 
 
 def describe_dropped_delta(receipt: Receipt) -> str:

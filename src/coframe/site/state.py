@@ -66,6 +66,7 @@ class PendingSubmission(Message, frozen=True):
     receipt: Signed[Receipt] | None = None
     warning: Refusal | None = None  # What the gates predicted on public data.
     transition_count: Count | UnsetType = UNSET  # The distinct transitions that the examples were drawn from.
+    receipt_epoch: Epoch | UnsetType = UNSET  # The pool last confirmed the receipt in this epoch or a later one.
 
 
 class AppliedDiscontinuity(Message, frozen=True):

@@ -16,13 +16,13 @@ from coframe.node.recovery.lost_payloads import LOST_PAYLOAD_ABORT
 from coframe.node.recovery.replies import ReplyRecorder
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
-from coframe.node.state.ledger import Ledger
+from coframe.node.state.ledger import INLINE_ANSWER_PREFIX, SLOT_PREFIX, Ledger, Slot
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.rounds import ZERO_DIGEST, Commitment
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport
 from coframe.storage.blobs.fetching import LostPiecesError
 from tests.deterministic.blobs import SimulatedBlobStore
 from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
@@ -155,6 +155,88 @@ class Script(RecoverySchedule):
         monkeypatch.setattr(SimulatedBlobStore, "get", get_blob)
         await self._run_final_round()
 
+    async def _pause_rounds(self) -> None:
+        await self._start_command(partial(self._set_last_round, last_round=0))
+        await self.wait_until(lambda: self._checker.round_state.phase == "ended" and not self._checker.state.pending)
+
+    async def _read_report(self, round_number: int) -> RoundReport:
+        await self.wait_until(lambda: self._checker.round_state.ended_round_number >= round_number)
+        result = await self._reader.start_task(self._create_ledger().get_result(round_number))
+        return decode_message(self._pool.disks.contents[result.report], RoundReport)
+
+    def _create_ledger(self) -> Ledger:
+        return Ledger(SimulatedMetadataStore(self._pool.etcd, 0))
+
+    def _list_slots(self) -> list[Slot]:
+        records = self._pool.etcd.records
+        keys = [key for key in records if key.startswith(SLOT_PREFIX) and not key.startswith(INLINE_ANSWER_PREFIX)]
+        return [decode_message(records[key], Slot) for key in sorted(keys)]
+
+    async def roll_back_an_opening_with_changes(self, has_log_snapshot: bool) -> None:
+        await self.publish_revisions()
+        await self._pause_rounds()
+        snapshot, round_number = take_snapshot(self._pool), self._checker.round_state.round_number + 1
+        for command in (self._enroll, self._enroll, self._merge_organizations):
+            await self._start_command(command)
+        self._sites[3].stop()  # The round stays open until its deadline.
+        await self._start_command(partial(self._set_last_round, last_round=None))
+        await self.wait_until(lambda: any(slot.is_accepted for slot in self._list_slots()))
+        await self._start_command(self._enroll)
+        if has_log_snapshot:
+            log = Ledger(SimulatedMetadataStore(self._pool.etcd, 0), self._pool.node_keys[0]).log
+            while self._checker.state.tail.snapshot_index == 1:
+                await self._reader.start_task(log.append_snapshot(self._checker.state))
+        await self.wait_until(lambda: self._checker.state.final_index == self._checker.state.tail.index)
+        assert (self._checker.round_state.round_number, self._checker.round_state.phase) == (round_number, "open")
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._sites[3].start()
+        await self.wait_until(lambda: self._checker.state.is_serving)
+        assert (await self._read_report(round_number)).skip is None
+
+    async def roll_back_into_an_audit(self) -> None:
+        def list_pending_names() -> list[str]:
+            return [slot.participant for slot in self._list_slots() if slot.is_pending and not slot.is_answered]
+
+        def save_snapshot(_) -> None:
+            if not snapshots and (names := list_pending_names()):
+                snapshots.append((take_snapshot(self._pool), names[0], self._checker.round_state.round_number))
+
+        await self.publish_revisions()
+        snapshots = []
+        self._world.observers.append(save_snapshot)
+        self._sites[1].stop()  # The round stays open until its deadline.
+        await self.wait_until(lambda: snapshots and any(slot.is_accepted for slot in self._list_slots()))
+        [(snapshot, name, round_number)] = snapshots
+        self._sites[0].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._reader.start_task(self._run_witnesses())
+        report = await self._read_report(round_number)
+        assert ([item.participant for item in report.submissions], report.standings) == ([name], {})
+
+    async def _run_witnesses(self) -> None:
+        for site in self._sites:
+            Witness(create_client(self._pool, site.name), site.log_file).start()
+
+    async def lose_saved_payloads(self, monkeypatch, phase: str) -> None:
+        async def hold_call(*_) -> None:
+            await asyncio.Future()
+
+        await self.publish_revisions()
+        await self._pause_rounds()
+        with monkeypatch.context() as patch:
+            patch.setattr(Publisher, "end_round", hold_call)
+            if phase == "open":
+                self._sites[1].stop()
+            await self._start_command(partial(self._set_last_round, last_round=None))
+            await self.wait_until(lambda: self._checker.round_state.phase == phase and self._list_slots())
+            await self.wait_until(lambda: all(slot.is_accepted for slot in self._list_slots()))
+        slot, round_number = self._list_slots()[0], self._checker.round_state.round_number
+        self.restart_nodes(lost_blob=slot.commitment.message.payload)
+        self._sites[1].start()
+        report = await self._read_report(round_number)
+        assert report.skip is None and report.submissions[0].is_accepted
+        assert any(report.submissions[0].payload in host.disk for host in self._world.nodes)
+
     async def _change_deadline(self, client: PoolClient) -> None:
         settings = await client.get_settings()
         config = decode_message(self._pool.disks.contents[settings.config], PoolConfig)
@@ -259,8 +341,7 @@ class Script(RecoverySchedule):
 
     async def replace_departed_sites(self, has_root_key: bool) -> None:
         await self.publish_revisions()
-        await self._start_command(partial(self._set_last_round, last_round=0))
-        await self.wait_until(lambda: self._checker.round_state.phase == "ended" and not self._checker.state.pending)
+        await self._pause_rounds()
         for site in self._sites:
             site.stop()
         for command in (self._revoke_all, self._enroll, partial(self._set_last_round, last_round=None)):
@@ -302,8 +383,7 @@ class Script(RecoverySchedule):
             return status.challenge.seed
 
         client = create_client(self._pool, "site0")
-        for site in self._sites:
-            Witness(create_client(self._pool, site.name), site.log_file).start()
+        await self._run_witnesses()
         record = (await client.get_round(0, LONG_POLL_MS)).record.message
         snapshot, seed = take_snapshot(self._pool), await draw_challenge(1)
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
@@ -357,6 +437,22 @@ def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(na
 @pytest.mark.parametrize("is_accepted", [False, True])
 def test_round_ends_if_the_disks_have_too_few_pieces_of_a_payload(monkeypatch, is_accepted):
     run_script(partial(Script.lose_payload_of_a_closed_round, monkeypatch=monkeypatch, is_accepted=is_accepted), 3)
+
+
+@pytest.mark.parametrize("phase", ["open", "closed"])
+def test_site_uploads_a_saved_delta_again_that_the_disks_have_lost(monkeypatch, phase):
+    run_script(partial(Script.lose_saved_payloads, monkeypatch=monkeypatch, phase=phase), node_count=3)
+
+
+@pytest.mark.parametrize("has_log_snapshot", [False, True])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_open_round_continues_on_disks_that_lack_its_roster_and_proof(node_count, has_log_snapshot):
+    run_script(partial(Script.roll_back_an_opening_with_changes, has_log_snapshot=has_log_snapshot), node_count)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_audit_that_a_rollback_interrupts_is_no_offense(node_count):
+    run_script(Script.roll_back_into_an_audit, node_count)
 
 
 def test_site_gets_the_secret_of_a_skipped_round_only_once_its_end_is_final():

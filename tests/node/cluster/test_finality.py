@@ -8,6 +8,7 @@ import pytest
 from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.client.http_session import create_session
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE
 from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
@@ -32,7 +33,7 @@ async def fetch_dashboard(pool: PoolFixture) -> str:
 async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
     pool_path, tmp_path, do_witnesses_return
 ):
-    """Sites d and e publish a revision, while the witnesses that must store their own revocation are away."""
+    """A revision is published while the witnesses are away. They are then revoked, and must store that too."""
     async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path):
         client = pool.administrator
         await pool.enroll_sites("a", "b", "c")
@@ -40,9 +41,9 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
         await pool.wait_for_finality()
         pool.disconnect_witnesses()
         await pool.enroll_sites("d", "e")
-        await run_command(pool_path, "revoke", "a", "b", "c")
         second_round = asyncio.create_task(pool.run_round(2, "de"))
-        await pool.wait_for_recovery("abc")
+        await run_until_first(pool.run_round(2, "abc"), pool.wait_for_recovery("abc"))
+        await run_command(pool_path, "revoke", "a", "b", "c")
         await pool.allow_rounds(3)
 
         manifest, _ = await write_backup(client, tmp_path / "backup")

@@ -4,7 +4,7 @@ Any node can make a step. Each of its writes advances the log state's sequence, 
 continues, and a new input ends the attempt that did not see it.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -24,6 +24,7 @@ from coframe.node.recovery.inputs import (
     split_records,
 )
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, WITNESSES_KEY, LogState, PendingRevision
+from coframe.node.recovery.lost_payloads import list_lost_slots
 from coframe.node.recovery.lost_rounds import build_placeholder_report, store_lost_round
 from coframe.node.recovery.mode import (
     AwaitingWitnesses,
@@ -33,13 +34,14 @@ from coframe.node.recovery.mode import (
     RepliesCounted,
     Resuming,
 )
+from coframe.node.recovery.opening_blobs import restore_opening_blobs
 from coframe.node.recovery.pool_log import FIRST_WITNESSES, LostEntryError, PoolLog
 from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
 from coframe.node.recovery.replies import ReplyTable
 from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, count_missing_confirmations
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
-from coframe.node.state.ledger import Ledger, RoundState, advance_settings, format_numbered_key
+from coframe.node.state.ledger import Ledger, RoundState, Slot, advance_settings, build_slot_record, format_numbered_key
 from coframe.node.state.node_set import repeat_node_request
 from coframe.node.state.records import Records
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
@@ -160,6 +162,8 @@ class Recovery:
         if deletions:
             await writer.commit(replace(writer.state, rewrite_count=writer.state.rewrite_count + 1), {})
         await writer.delete_records([*deletions, *index_deletions])
+        if replayed.round_states and (target := replayed.round_states[-1]).phase != "ended":
+            await restore_opening_blobs(self._runtime.blobs, target.require_record(), adopted)
         plan, _ = await self._planner.plan_recovery(replayed.round_states, writer.require_current)
         if plan.head_senders:
             round_state, members = await self._ledger.get_state(), await self._ledger.list_members()
@@ -209,8 +213,15 @@ class Recovery:
             await writer.commit(state.apply_event(InputChanged()), {})  # The witnesses answered for another plan.
             return
         stored = round_state = await self._ledger.get_state()
+        is_continued = stored.phase != "ended" and (changes is None or changes.state == stored)
+        slots = await self._ledger.list_slots(stored.round_number) if is_continued else []
+        if stored.abort is UNSET and (lost_slots := await list_lost_slots(self._ledger, self._runtime.blobs, slots)):
+            await self._reopen_round(writer, stored, lost_slots)
+            return
         settings = previous_settings = await self._ledger.get_settings()
         puts = await repeat_node_request(self._runtime.metadata, lambda: self._runtime.settings.nodes)
+        interrupted_names = [slot.participant for slot in slots if slot.is_pending]
+        puts[ledger.INTERRUPTED_AUDITS_KEY] = encode_message((stored.round_number, interrupted_names))
         delete_prefixes, final_revision = [RECOVERY_PREFIX], state.final_revision
         if changes is not None:
             round_state = await self._write_chain(writer, changes, settings)
@@ -266,6 +277,15 @@ class Recovery:
             lost_round_count=plan.lost_round_count,
             is_discontinuity=mode.discontinuity is not None,
         )
+
+    async def _reopen_round(self, writer: _FencedWriter, state: RoundState, lost_slots: Sequence[Slot]) -> None:
+        """Leave only the commitments of ``lost_slots``, so that their sites upload again. The workers restart."""
+        reopened = {ledger.STATE_KEY: encode_message(replace(state, phase="open", opened_at_ms=get_unix_time_ms()))}
+        pins = {key: value for slot in lost_slots for key, value in build_slot_record(Slot(slot.commitment)).items()}
+        logger.warning("deltas_lost", round=state.round_number, count=len(pins), remedy="their sites upload them again")
+        for batch in split_records(pins):
+            updated = replace(writer.state, rewrite_count=writer.state.rewrite_count + 1)
+            await writer.commit(updated, batch | reopened, [ledger.ROUND_TIME_PREFIX])
 
     async def _write_chain(self, writer: _FencedWriter, changes: ChainChanges, settings: PoolSettings) -> RoundState:
         """Return the new round state. After each write, the stored revisions and results form a valid chain."""

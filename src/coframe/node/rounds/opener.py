@@ -17,6 +17,7 @@ from coframe.model.layout import get_parameter_count
 from coframe.node.control import ControlClient
 from coframe.node.keys.cosigning import list_cosigners, merge_regions, request_from_any
 from coframe.node.recovery.finality import awaits_retired_witness
+from coframe.node.recovery.opening_blobs import build_opening_record
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, Proposal, RecordBuilder, describe_roster
 from coframe.node.rounds.timer import compute_opening_delay_s
@@ -181,8 +182,10 @@ class Opener:
         is_revert = inputs.settings.revert_to is not None
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         opened = replace(opened, signatures=state.signatures).with_signatures([signed])
+        base_roster = report.record.roster if report else None
+        puts = await build_opening_record(self._records, record, roster, inputs.proof, base_roster)
         if not await self._ledger.open_round(
-            state, opened, settings, membership_version, inputs.conditions, inputs.puts
+            state, opened, settings, membership_version, inputs.conditions, {**inputs.puts, **puts}
         ):
             return None
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)

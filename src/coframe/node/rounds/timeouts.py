@@ -29,6 +29,9 @@ TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 KEY_WITHDRAWN = Refusal(
     Reason.KEY_WITHDRAWN, "an administrator revoked or replaced the site's key before it had answered every challenge"
 )
+AUDIT_INTERRUPTED = Refusal(
+    Reason.EVALUATION_FAILED, "all nodes restarted during the audit, and may have lost an answer; this is no offense"
+)
 
 Confirmation = tuple[Refusal, Signed[VerdictDigest]]
 
@@ -58,10 +61,14 @@ class TimeoutRecorder:
         if self._keys.trust_root.region_threshold > 1:
             replies = await self._request_confirmations(active, timed_out)
 
+        interrupted_names = set(await self._ledger.list_interrupted_audits(active.record.round_number))
+
         async def record_timeout(slot: Slot, refusal: Refusal) -> None:
             attestation: Signed[VerdictDigest] | UnsetType = UNSET
             if await self._ledger.is_key_withdrawn(slot.participant, active.record.round_number):
                 refusal = KEY_WITHDRAWN
+            elif slot.participant in interrupted_names:
+                refusal = AUDIT_INTERRUPTED
             elif confirmation := replies.get(slot.participant):
                 refusal, attestation = confirmation
             elif slot.participant in replies and not is_overdue:

@@ -94,6 +94,8 @@ REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
 CONFIG_PREFIX = "configs/"  # By digest, each configuration that the settings have named. A recovery needs its content.
 CARRYOVER_KEY = "carryover"
+OPENING_KEY = "opening"  # What a recovery needs to rebuild the blobs of the newest opening that wrote any.
+INTERRUPTED_AUDITS_KEY = "interrupted_audits"  # A round, and the sites that had no verdict in it at a recovery.
 LOGGED_TRUST_VERSION_KEY = "key_log/version"  # Of the newest trust chain that has a log entry.
 # The records that the pool log carries. Every write to one of them goes through ``PoolLog.transact``, except a round's
 # close. A recovery derives the revisions and results from the logged round states.
@@ -106,6 +108,7 @@ LOGGED_PREFIXES = (
     ENROLLMENTS_PREFIX,
     CONFIG_PREFIX,
     CARRYOVER_KEY,
+    OPENING_KEY,
     WITNESSES_KEY,
     POOL_MARKER_KEY,
     READER_CHANGE_PREFIX,
@@ -258,6 +261,10 @@ def format_numbered_key(prefix: str, number: int) -> str:
 
 def _format_slot_key(round_number: int, participant: str) -> str:
     return f"{format_numbered_key(SLOT_PREFIX, round_number)}/{participant}"
+
+
+def build_slot_record(slot: Slot) -> dict[str, bytes]:
+    return {_format_slot_key(slot.commitment.message.round_number, slot.participant): encode_message(slot)}
 
 
 def _build_state_conditions(state: RoundState) -> dict[str, bytes | None]:
@@ -624,6 +631,12 @@ class Ledger:
     async def is_key_withdrawn(self, name: str, round_number: int) -> bool:
         """Return whether an administrator revoked or replaced the key of site ``name`` during ``round_number``."""
         return await self._metadata.get(KEY_WITHDRAWAL_PREFIX + name) == b"%d" % round_number
+
+    async def list_interrupted_audits(self, round_number: int) -> tuple[str, ...]:
+        """Return the sites whose answers in ``round_number`` a start from older disks may have lost."""
+        value = await self._metadata.get(INTERRUPTED_AUDITS_KEY)
+        stored_round, names = (0, ()) if value is None else decode_message(value, tuple[int, tuple[str, ...]])
+        return names if stored_round == round_number else ()
 
     async def get_key_withdrawal_round(self, name: str) -> int:
         """Return the newest round for which ``is_key_withdrawn`` holds, or 0."""

@@ -81,6 +81,11 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef, local_codes: Sequence[int]
     )
 
 
+async def has_enough_pieces(peers: PeerGroup, blob: BlobRef) -> bool:
+    """Return whether the nodes that answer list enough pieces. It reads none, and False proves no absence."""
+    return _has_enough_holders(await peers.query_nodes(FindPieces(blob), peers.readable_nodes, _has_enough_holders))
+
+
 async def _complete_local_shard(peers: PeerGroup, blob: BlobRef, codes: Sequence[int] | None) -> memoryview | None:
     """If this node has a shard, the others usually have theirs. A query of all nodes would cost more than the read."""
     if blob.kind is not BlobKind.SUBMISSION or blob.size < MIN_CODED_SIZE:

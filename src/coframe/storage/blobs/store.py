@@ -16,7 +16,7 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.archive import open_archive
 from coframe.storage.blobs.derived_blobs import BlobRebuilder
 from coframe.storage.blobs.directory import PieceDirectory
-from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
+from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob, has_enough_pieces
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver, UploadStream
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Holdings, Piece, get_fault_tolerance
@@ -145,6 +145,9 @@ class BlobStore:
             fetch_content(blob, codes) for blob, codes in results.items() if not isinstance(codes, memoryview)
         )
         return [contents[blob].toreadonly() for blob in blobs]
+
+    async def has_enough_pieces(self, blob: BlobRef) -> bool:
+        return await has_enough_pieces(self.peers, blob)
 
     async def get_local_path(self, blob: BlobRef) -> Path:
         """Return a verified file with the content. Concurrent calls share one check, and one fetch if it is needed."""
