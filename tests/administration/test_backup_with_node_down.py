@@ -42,7 +42,7 @@ def timeouts():
 
 @pytest.fixture
 async def copier(replies, timeouts, tmp_path, monkeypatch):
-    """Round 1 has expired. An operation times out by its number of failures, not by the clock."""
+    """An operation times out by its number of failures, not by the clock."""
     key = SigningKey(bytes(32))
     identity = PoolIdentity(key.public_key, tuple(f"http://node-{index}.invalid" for index in range(3)), None)
     async with PoolClient(Credentials(identity, "admin", key)) as client:
@@ -61,7 +61,7 @@ async def copier(replies, timeouts, tmp_path, monkeypatch):
 
         monkeypatch.setattr(client.connection, "run_operation", run_with_failure_limit)
         monkeypatch.setattr(client.connection.monitor, "detect_failure", AsyncMock(return_value=False))
-        yield _BlobCopier(client, tmp_path, has_submissions=True, expired_round=1)
+        yield _BlobCopier(client, tmp_path, has_submissions=True)
 
 
 async def test_blobs_that_a_majority_lacks_are_missing_after_one_timeout(copier, timeouts):

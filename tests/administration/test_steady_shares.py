@@ -12,18 +12,22 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.admin.backup import Backup, _fetch_manifest, _save_blobs
+from coframe.admin.restored_blobs import BlobPlacement
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.settings import read_settings, save_settings
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.retention_window import RetentionWindow, build_retention_window
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_report
+from coframe.replay.pool_history import list_replayed_blobs
 from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from coframe.storage.blobs.directory import get_submission_directory
+from coframe.storage.blobs.directory import PieceDirectory, get_submission_directory
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
 from tests.support.definitions import create_definition, remove_gate_limits
@@ -134,6 +138,37 @@ def test_site_replays_its_own_verdicts(pool: BlockingPool, reports: dict[int, Ro
 def test_backup_has_the_references(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
     pool.run_command("backup", directory := pool.directory / "backup")
     assert all(get_blob_path(directory, blob).exists() for blob in reports[5].list_fill_blobs())
+
+
+@pytest.mark.parametrize("first_round", range(1, 7))
+def test_window_needs_exactly_the_expired_payloads_that_its_rounds_can_read(reports, first_round: int) -> None:
+    window = build_retention_window(reports[first_round])
+    replayed = {blob for number in range(first_round, 7) for blob in list_replayed_blobs(reports[number])}
+    assert window.references == {blob for blob in replayed if not RetentionWindow(first_round - 1).is_needed(blob)}
+
+
+def test_restore_places_the_references_of_the_retained_rounds(pool: BlockingPool, reports, tmp_path: Path) -> None:
+    pool.run_command("backup", tmp_path / "backup")
+    settings = read_settings(pool.cluster.get_node_directory(0).path)
+    settings = replace(settings, storage=replace(settings.storage, retention_round_count=2))
+    directories = [tmp_path / str(index) for index in range(settings.node_count)]
+    BlobPlacement(Backup(tmp_path / "backup"), [settings] * settings.node_count).copy_blobs(directories, None)
+    pieces = [piece for path in directories for piece in PieceDirectory(path, 0, settings.storage).list_pieces(4)]
+    assert {piece.blob for piece in pieces if piece.blob.kind is BlobKind.SUBMISSION} == {
+        reports[5].list_fill_blobs()[0]
+    }
+
+
+def test_backup_requests_of_the_expired_rounds_only_the_references(pool: BlockingPool, reports, tmp_path: Path) -> None:
+    async def save_blobs(client) -> None:
+        manifest = replace(await _fetch_manifest(client, tmp_path, True), expired_round=4)
+        await _save_blobs(client, Backup(tmp_path, manifest), None)
+
+    pool.call_api(save_blobs)
+    expired_blobs = [blob for number in range(1, 5) for blob in reports[number].list_submitted_blobs()]
+    assert [blob for blob in expired_blobs if get_blob_path(tmp_path, blob).exists()] == reports[5].list_fill_blobs()[
+        :1
+    ]
 
 
 def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:

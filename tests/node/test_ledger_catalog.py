@@ -10,8 +10,13 @@ from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX
 from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.rounds import Refusal
 from tests.release.vectors import RECORD_4, REVISION_4
+
+
+async def read_no_references(round_number: int):
+    return SimpleNamespace(window=RetentionWindow(round_number - 1), next_blobs=frozenset())
 
 
 @pytest.mark.parametrize(
@@ -66,6 +71,7 @@ async def test_best_revision_from_before_a_pending_revert_is_in_use():
     catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, RECORD_4)
     catalog._records = Mock(get_revision=AsyncMock(side_effect=lambda _, number: Mock(weights=f"weights {number}")))
     catalog._list_config_blobs = AsyncMock(return_value=[])
+    catalog._references._read_references = read_no_references
     assert {"weights 5", "weights 8"} <= (await catalog.get_progress()).blobs_in_use
 
 
@@ -93,9 +99,10 @@ async def test_nothing_expires_until_every_node_has_published_its_retention(coun
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
+        catalog._references._read_references = read_no_references
         progress = await catalog.get_progress()
     assert progress.retention_round_count == expected
-    assert progress.deleted_round_count == progress.expired_round_count
+    assert progress.undeleted.expired_round == progress.window.expired_round
 
 
 @pytest.mark.parametrize(
@@ -103,7 +110,12 @@ async def test_nothing_expires_until_every_node_has_published_its_retention(coun
     [
         b"6",
         pytest.param(
-            None, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 records no expired round")
+            None,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="replacement-of-earlier-release-reports-loss: 0.3.0 records no expired round",
+            ),
         ),
     ],
 )
@@ -119,7 +131,8 @@ async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
     catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
     catalog._list_config_blobs = AsyncMock(return_value=[])
-    assert (await catalog.get_progress()).deleted_round_count == 6
+    catalog._references._read_references = read_no_references
+    assert (await catalog.get_progress()).undeleted.expired_round == 6
 
 
 @pytest.mark.parametrize(
@@ -159,5 +172,6 @@ async def fetch_first_progress(archive_urls, is_space_requested: bool):
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
+        catalog._references._read_references = read_no_references
         progress = await catalog.get_progress()
     return progress

@@ -7,8 +7,11 @@ import pytest
 
 from coframe.node.state.retention import RETENTION_PREFIX
 from coframe.node.workers.maintenance_worker import LedgerCatalog
+from tests.node.test_ledger_catalog import read_no_references
 
-HAS_NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 does not record its retention")
+HAS_NO_RECORD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="raised-retention-reports-loss: 0.2.0 does not record its retention"
+)
 
 
 @pytest.mark.parametrize("retention_round_count", [0, 100])
@@ -29,5 +32,6 @@ async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, 
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=ended_round_number, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
+        catalog._references._read_references = read_no_references
         progress = await catalog.get_progress()
-        assert (progress.deleted_round_count, progress.expired_round_count) == (7, 0)
+        assert (progress.undeleted.expired_round, progress.window.expired_round) == (7, 0)

@@ -31,6 +31,7 @@ from coframe.protocol.events import Event
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import LOG_SYNC_PATH, LogSegment, LogUpdate, WitnessReport, check_segment
+from coframe.protocol.retention_window import RetentionWindow, build_retention_window
 from coframe.protocol.rounds import Revision, RoundReport
 from coframe.protocol.signatures import Signature, Signed
 from coframe.protocol.snapshots import list_source_blobs, list_update_chain
@@ -135,6 +136,14 @@ class Backup:
         results = self.manifest.history.results
         return decode_message(self.read_blob(results[-1].message.report), RoundReport) if results else None
 
+    def read_retention_window(self, expired_round: int) -> RetentionWindow:
+        """The backup must have the report of the round after ``expired_round``."""
+        results = self.manifest.history.results
+        if not 0 < expired_round < len(results):
+            return RetentionWindow()
+        report = decode_message(self.read_blob(results[expired_round].message.report), RoundReport)
+        return build_retention_window(report)
+
     def get_base_revision(self) -> Revision:
         """Return the revision whose weights the next round would start from."""
         revert_to = self.manifest.settings.revert_to
@@ -220,9 +229,9 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
 class _BlobCopier:
     """Downloads each blob of which ``directory`` has no intact copy."""
 
-    def __init__(self, client: PoolClient, directory: Path, has_submissions: bool, expired_round: int) -> None:
+    def __init__(self, client: PoolClient, directory: Path, has_submissions: bool) -> None:
         self._client, self._directory, self._has_submissions = client, directory, has_submissions
-        self._expired_round = expired_round
+        self.window = RetentionWindow()  # The pool is not asked for what this does not need.
         self._has_timed_out = False
         self._verified_blobs: set[BlobRef] = set()  # Without submissions, which only one report names.
         self._remaining_scrub_bytes = SCRUB_BYTES
@@ -244,18 +253,14 @@ class _BlobCopier:
         if blob.kind is not BlobKind.SUBMISSION:
             self._verified_blobs.add(blob)
 
-    async def _is_blob_deleted(self, blob: BlobRef) -> bool:
-        is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
-        return is_expired or await is_absent_from_majority(self._client, blob)
-
     async def _fetch_blob(self, blob: BlobRef, path: Path) -> bool:
         """While a node is down, the download of each deleted blob would take the retry timeout, so only one does."""
-        if self._has_timed_out and await self._is_blob_deleted(blob):
+        if self._has_timed_out and await is_absent_from_majority(self._client, blob):
             return False
         try:
             await self._client.download_file(blob, path, is_durable=True)
         except UnavailableError:
-            if not await self._is_blob_deleted(blob):
+            if not await is_absent_from_majority(self._client, blob):
                 raise
             self._has_timed_out = True
             return False
@@ -291,7 +296,8 @@ class _BlobCopier:
         absent = await asyncio.to_thread(
             lambda: [blob for blob in selected if not self._has_intact_copy(blob, is_saved_round)]
         )
-        submissions = [blob for blob in absent if blob.kind is BlobKind.SUBMISSION]
+        submissions = [blob for blob in absent if blob.kind is BlobKind.SUBMISSION and self.window.is_needed(blob)]
+        self.missing_submission_count += sum(not self.window.is_needed(blob) for blob in absent)
         others = [blob for blob in absent if blob.kind is not BlobKind.SUBMISSION]
         await map_concurrently(self._download_blob, others, DOWNLOAD_CONCURRENCY)
         if is_saved_round:  # Retention deletes a whole round, so a sample spares a request for each of its blobs.
@@ -355,18 +361,22 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     """Complete every round of ``backup``, and return how many of their blobs the pool does not have."""
     manifest, history = backup.manifest, backup.manifest.history
     saved_count = _count_saved_rounds(backup.directory, history, manifest.has_submissions)
-    copier = _BlobCopier(client, backup.directory, manifest.has_submissions, manifest.expired_round or 0)
+    copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
+    if expired_round := manifest.expired_round or 0:
+        await copier.save_required_blobs([item.message.report for item in history.results[expired_round:][:1]])
+        copier.window = backup.read_retention_window(expired_round)
+        await copier.save_blobs(copier.window.references)
     await copier.save_required_blobs(_list_configs(history, manifest.settings))
     configs = _list_revision_configs(history)
     # The new rounds come first, because retention may delete them. The random order spreads the scrub over all rounds.
     results = [*history.results[saved_count:], *random.sample(history.results[:saved_count], saved_count)]
     revisions = (signed.message for signed in history.revisions)
     rebuilt_revisions = [item for item in revisions if backup.list_weight_sources(item) != [item.weights]]
-    rebuilt_weights = {revision.weights for revision in rebuilt_revisions}
+    omitted_blobs = {revision.weights for revision in rebuilt_revisions} | copier.window.references
     for index, result in enumerate(results):
         await copier.save_required_blobs([result.message.report])
         report = decode_message(backup.read_blob(result.message.report), RoundReport)
-        blobs = (blob for blob in report.list_blobs() if blob not in rebuilt_weights)
+        blobs = (blob for blob in report.list_blobs() if blob not in omitted_blobs)
         await copier.save_blobs(blobs, is_saved_round=result.message.round_number <= saved_count)
         configs.add(report.record.config)
         if on_progress is not None:

@@ -14,6 +14,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.node.settings import SETTINGS_FILE_NAME, NodeSettings
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.retention_window import list_next_references
 from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.blobs.archive import format_key, open_archive
 from coframe.storage.blobs.directory import PieceDirectory
@@ -86,15 +87,16 @@ class BlobPlacement:
     def _select_blobs(self) -> list[BlobRef]:
         """Leave out what the nodes would delete at their start: expired submissions, and what the archive has."""
         results, options = self._backup.manifest.history.results, [settings.storage for settings in self._settings]
-        blobs = [
-            blob
-            for blob in self._backup.list_blobs()
-            if blob.kind is not BlobKind.SUBMISSION or blob.round_number > self.expired_round
-        ]
+        blobs = list(
+            filter(self._backup.read_retention_window(self.expired_round).is_needed, self._backup.list_blobs())
+        )
         if any(item.archive_url != options[0].archive_url for item in options):
             return blobs
         old_reports = {result.message.report for result in results[:-MIN_LOCAL_REPORT_COUNT]}
-        local_blobs = self._required_blobs - old_reports
+        last_report = self._backup.read_last_report()
+        local_blobs = (self._required_blobs - old_reports).union(
+            list_next_references(last_report) if last_report else ()
+        )
         candidates = [blob for blob in blobs if blob.round_number and blob not in local_blobs]
         try:
             with ThreadPoolExecutor(1) as executor:  # The caller's thread may have a running event loop.

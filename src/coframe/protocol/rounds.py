@@ -273,12 +273,6 @@ class RoundReport(HashedMessage, frozen=True):
         """Return the payloads and updates of earlier rounds from which this round's fills are computed."""
         return self.shares.list_blobs(self.review.fill_weights or ()) if self.shares and self.review else []
 
-    def list_reference_payloads(self) -> list[BlobRef]:
-        """Return the payloads of earlier rounds that this round or a later one can read."""
-        remaining = self.get_next_history().shares
-        blobs = {*self.list_fill_blobs(), *(share.payload for share in (remaining.sites.values() if remaining else ()))}
-        return [share.payload for share in self.shares.sites.values() if share.payload in blobs] if self.shares else []
-
     def list_blobs(self) -> list[BlobRef]:
         """Return every blob that this report names directly, apart from those of its shares."""
         return list(dict.fromkeys([*self.list_shared_blobs(), *self.list_submitted_blobs()]))

@@ -23,7 +23,7 @@ from coframe.formats import get_round_format
 from coframe.formats.growth import fit_assets
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Epoch, LogConflictError, LogSegment
@@ -369,14 +369,21 @@ class PoolFollower:
             return
         try:
             for revision in self._find_update_chain(weights):
-                await self._download_update(revision)
+                if revision == self.get_head():  # The nodes never evict its update, so the model is no alternative.
+                    await self._download_update(revision)
+                else:
+                    await run_until_first(self._download_update(revision), self._raise_after_outage(revision))
         except (IntegrityError, RefusalError) as error:
-            if isinstance(error, RefusalError) and error.reason != Reason.NOT_FOUND:
+            if isinstance(error, RefusalError) and error.reason.is_retryable and revision == self.get_head():
                 raise
             logger.warning("the update failed; downloading the whole model", cause=str(error))
         if self.weights.digest != weights.digest:
             self.check_disk_limit(weights.size)
             await self.weights.download_weights(self.pool, weights)
+
+    async def _raise_after_outage(self, revision: Revision) -> None:
+        await self._wait_for_outage(0)
+        raise UnavailableError(f"the pool answers, but does not serve the update of revision {revision.number}")
 
     async def _download_update(self, revision: Revision) -> None:
         if revision.update is not None:

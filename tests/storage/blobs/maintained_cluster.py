@@ -1,8 +1,10 @@
 """Runs the maintenance of every node of a ``StoreCluster`` against records that the test controls."""
 
 import asyncio
+from dataclasses import replace
 
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress
 from tests.storage.blobs.store_cluster import StoreCluster, create_blob, stream_bytes
@@ -13,12 +15,16 @@ class MaintainedCluster:
         self.cluster = cluster
         self.ended_round_number = 0
         self.blobs_in_use: frozenset[BlobRef] = frozenset()
+        self.references: frozenset[BlobRef] = frozenset()
+        self.reference_error: str | None = None
         self.contents: dict[BlobRef, bytes] = {}
         self._maintenances: dict[int, Maintenance] = {}
 
     async def get_progress(self) -> PoolProgress:
         ended, retention_round_count = self.ended_round_number, self.cluster.options.retention_round_count
-        return PoolProgress(ended + 1, ended, False, self.blobs_in_use, retention_round_count)
+        window = RetentionWindow(max(0, ended - retention_round_count) if retention_round_count else 0, self.references)
+        progress = PoolProgress(ended + 1, ended, False, self.blobs_in_use, retention_round_count, window, window)
+        return replace(progress, next_references=self.references, reference_error=self.reference_error)
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         assert round_number <= self.ended_round_number

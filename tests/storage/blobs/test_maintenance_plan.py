@@ -3,6 +3,7 @@ from dataclasses import replace
 import pytest
 
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.storage.blobs.layout import FULL_COPY, Piece
 from coframe.storage.blobs.maintenance_plan import (
     EndedRound,
@@ -27,10 +28,11 @@ PROGRESS = PoolProgress(10, 9, False, frozenset({WEIGHTS}), 0)
     ("changes", "obsolete", "kept"),
     [
         ({}, [ORPHAN], BLOBS),
-        ({"retention_round_count": 7}, [ORPHAN], BLOBS),
-        ({"retention_round_count": 6}, [PAYLOAD, ORPHAN], {REPORT, WEIGHTS}),
-        ({"retention_round_count": 6, "reference_payloads": frozenset({PAYLOAD})}, [ORPHAN], {REPORT, WEIGHTS}),
-        ({"deleted_round_count": 3}, [ORPHAN], BLOBS - {LOST_PAYLOAD}),
+        ({"window": RetentionWindow(2)}, [ORPHAN], BLOBS),
+        ({"window": RetentionWindow(3)}, [PAYLOAD, ORPHAN], {REPORT, WEIGHTS}),
+        ({"window": RetentionWindow(3, frozenset({PAYLOAD}))}, [ORPHAN], {REPORT, WEIGHTS, PAYLOAD}),
+        ({"undeleted": RetentionWindow(3, frozenset({LOST_PAYLOAD}))}, [ORPHAN], BLOBS),
+        ({"undeleted": RetentionWindow(3)}, [ORPHAN], BLOBS - {LOST_PAYLOAD}),
     ],
 )
 def test_retention_decides_what_is_deleted_and_what_must_exist(changes, obsolete, kept):
@@ -58,7 +60,8 @@ def test_report_is_evicted_last_and_weights_in_use_never(archived, is_evictable,
 
 @pytest.mark.parametrize(("local_round_count", "expected"), [(None, {0, 3, 6}), (2, {0, 3, 6, 8})])
 def test_end_of_a_round_schedules_the_rounds_that_it_affects(local_round_count, expected):
-    previous, progress = replace(PROGRESS, retention_round_count=4), PoolProgress(11, 10, False, frozenset(), 4)
+    previous = replace(PROGRESS, retention_round_count=4, window=RetentionWindow(5))
+    progress = PoolProgress(11, 10, False, frozenset(), 4, RetentionWindow(6))
     assert list_new_rounds(previous, progress) == [10]
     assert set(list_changed_rounds(previous, progress, local_round_count)) == expected
 

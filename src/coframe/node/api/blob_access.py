@@ -95,6 +95,10 @@ async def _is_readable_round_blob(context: ApiContext, state: RoundState, member
     ended = await context.records.get_ended_round(state, blob.round_number)
     if blob in ended.report.list_weight_blobs():
         return True
+    if ended.result.skip and ended.result.skip.reason is Reason.ROUND_LOST:  # Its placeholder report names no update.
+        revision = await context.records.get_revision(state, ended.result.head_revision)
+        if blob in (revision.update, revision.weights):
+            return True
     await context.membership.fetch_current_member(member)
     own_submission = ended.submissions.get(member.name)
     if own_submission is not None and blob in own_submission.list_blobs():

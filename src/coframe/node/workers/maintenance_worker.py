@@ -26,8 +26,9 @@ from coframe.node.state.archives import (
     list_archives,
 )
 from coframe.node.state.cluster_version import wait_for_cluster_version
-from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
+from coframe.node.state.reference_reader import ReferenceReader
 from coframe.node.state.retention import (
     EXPIRED_ROUND_KEY,
     RETENTION_PREFIX,
@@ -37,6 +38,7 @@ from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
@@ -54,7 +56,7 @@ class LedgerCatalog:
         self._blobs = blobs
         self._records = Records(self._ledger, blobs)
         self._progress: tuple[object, PoolProgress] | None = None
-        self._reference_payloads = 0, frozenset[BlobRef]()  # With the number of expired rounds.
+        self._references = ReferenceReader(self._ledger, blobs)
 
     async def _exchange_retention(self, ended_round_number: int) -> int:
         """Publish this node's ``retention_round_count``, and return the longest of all nodes."""
@@ -101,9 +103,9 @@ class LedgerCatalog:
         return [config]
 
     async def get_progress(self) -> PoolProgress:
-        """While the archives agree, only a write changes the result, so an idle pool needs one read."""
+        """Only a write changes a result that is not provisional, so an idle pool needs one read."""
         key = await self._metadata.read_change_token(), time.monotonic() // PROGRESS_LIFETIME_S
-        if self._progress is None or self._progress[0] != key or not self._progress[1].may_evict:
+        if self._progress is None or self._progress[0] != key or self._progress[1].is_provisional:
             self._progress = key, await self._read_progress()
         return self._progress[1]
 
@@ -130,19 +132,26 @@ class LedgerCatalog:
             may_evict=may_evict,
             archive_conflict=archive_conflict,
         )
-        return replace(
-            progress,
-            deleted_round_count=await self._exchange_expired_round(progress.expired_round_count),
-            reference_payloads=await self._list_reference_payloads(state, progress.expired_round_count),
-        )
+        return await self._add_references(progress)
 
-    async def _list_reference_payloads(self, state: RoundState, expired_round_count: int) -> frozenset[BlobRef]:
-        """A site's reference only moves to later rounds, so the oldest retained report names every expired one."""
-        if expired_round_count not in (0, self._reference_payloads[0]):
-            with suppress(RefusalError):  # The check of that round reports it.
-                report = (await self._records.get_ended_round(state, expired_round_count + 1)).report
-                self._reference_payloads = expired_round_count, frozenset(report.list_reference_payloads())
-        return self._reference_payloads[1]
+    async def _add_references(self, progress: PoolProgress) -> PoolProgress:
+        """A report that cannot be read postpones the deletion or the eviction that depends on it."""
+        count, ended_round_number = progress.retention_round_count, progress.ended_round_number
+        expired_round = max(0, ended_round_number - count) if count else 0
+        deleted_round = await self._exchange_expired_round(expired_round)
+        progress = replace(progress, window=await self._references.read_applicable_window(expired_round))
+        try:
+            undeleted = await self._references.read_undeleted_window(deleted_round, ended_round_number)
+            progress = replace(progress, undeleted=undeleted)
+        except RefusalError as error:
+            message = f"the reference deltas of round {deleted_round + 1} are unknown: {error}"
+            progress = replace(progress, undeleted=RetentionWindow(deleted_round), reference_error=message)
+        if self._blobs.archive is None:
+            return progress
+        try:
+            return replace(progress, next_references=await self._references.read_next_references(ended_round_number))
+        except RefusalError:
+            return replace(progress, may_evict=False)
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         report_blob = (await self._ledger.get_result(round_number)).report

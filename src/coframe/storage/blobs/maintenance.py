@@ -4,6 +4,7 @@ It gathers the listings, and executes what ``maintenance_plan.py`` decides from 
 """
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Callable, Coroutine
@@ -17,7 +18,7 @@ import structlog
 from msgspec import UNSET
 
 from coframe.concurrency.retries import RetryPolicy, retry_operation, run_periodically
-from coframe.concurrency.tasks import start_task
+from coframe.concurrency.tasks import map_concurrently, start_task
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
@@ -60,6 +61,7 @@ MAX_RETRY_DELAY_S = 60.0
 EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhaps a read of its report.
 MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
 REPORT_EVICTION_DELAY_S = 10.0  # Exceeds SPACE_REQUEST_LIFETIME_S, for which a satisfied request stays in effect.
+REFERENCE_SPACE_FACTOR = 4  # Evicted references return to a disk that has room for this many times their size.
 MARKER_RENEWAL_INTERVAL_S = 3 * 3600.0  # An S3 lifecycle rule deletes an object after one day at the earliest.
 
 logger = structlog.get_logger()
@@ -137,10 +139,12 @@ class Maintenance:
         self._live_nodes: set[int] = set()
         self._corrupt_names: set[str] = set()  # The quarantined files that have failed a second check.
         self._corrupt_count = 0
+        self._unread_rounds: set[int] | None = None  # After a corrupt piece: the rounds not yet read again.
         self._collection_time = 0.0
         self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
         self._unevicted_rounds: set[int] = set()  # They were due for eviction while ``may_evict`` was false.
+        self._pinned_rounds: set[int] = set()  # Their latest check has kept reference deltas from eviction.
         self._purged_rounds: set[int] = set()  # Expired rounds whose objects this process has deleted from the archive.
         self._transfer: tuple[int, asyncio.Task[None]] | None = None  # A round number, and its archiving.
         self._transfer_error: str | None = None  # Of the last transfer that has ended.
@@ -184,17 +188,17 @@ class Maintenance:
                 self._checks.schedule_check(round_number, is_suspect=True)
                 continue
             for piece in pieces:
-                await self._scrub_piece(piece)
+                await self._scrub_piece(piece, self._store.options.scrub_bytes_per_s)
             is_evicted = self._archiver is not None and all(piece.blob.kind is BlobKind.RECORD for piece in pieces)
             if self._progress and round_number <= self._progress.ended_round_number and not is_evicted:
                 await self._content_scrubber.scrub_shards(round_number, pieces)
-                self._checks.schedule_routine_check(round_number)
+                self._checks.schedule_scrub_check(round_number)
                 local_rounds.add(round_number)
         ended_round_number = self._progress.ended_round_number if self._progress else 0
         other_rounds = [number for number in range(ended_round_number + 1) if number not in local_rounds]
         for _ in range(min(len(other_rounds), EVICTED_ROUNDS_PER_SCRUB) if self._archiver else len(other_rounds)):
             self._next_evicted_round += 1
-            self._checks.schedule_routine_check(other_rounds[self._next_evicted_round % len(other_rounds)])
+            self._checks.schedule_scrub_check(other_rounds[self._next_evicted_round % len(other_rounds)])
         if self._archiver is not None:
             await self._content_scrubber.scrub_archive(self._archiver, ended_round_number, self._list_archived_blobs)
 
@@ -207,25 +211,30 @@ class Maintenance:
             return set()  # The check of the round reports the loss.
         return await self._archiver.find_archived_blobs(round_number, blobs) if self._archiver else set()
 
-    async def _scrub_piece(self, piece: Piece) -> None:
+    async def _scrub_piece(self, piece: Piece, bytes_per_s: float) -> bool:
+        """Return False if ``piece`` is corrupt or gone."""
+        is_intact = True
         async with self._throttle.yield_to_traffic():
             try:
-                await run_disk_task(self._directory.verify_piece, piece, False)
+                is_intact = await run_disk_task(self._directory.verify_piece, piece, False)
             except RefusalError as error:
                 logger.warning("scrub_failed", path=str(self._directory.get_path(piece)), error=str(error))
                 self._unverified_pieces.add(piece)
                 self._checks.schedule_check(piece.blob.round_number, is_suspect=True)
-            await asyncio.sleep(piece.size / self._store.options.scrub_bytes_per_s)
+            await asyncio.sleep(piece.size / bytes_per_s)
+        return is_intact
 
     async def _maintain_due_rounds(self, progress: PoolProgress) -> None:
-        end_time, retry_times = time.monotonic() + PASS_DURATION_S, self._checks.retry_times
-        # Rounds never checked come first, and among them round 0 and the newest: the next revision depends on those.
-        for round_number in sorted(self._checks.pending, key=lambda n: (retry_times.get(n, 0), n > 0, -n)):
-            if not retry_times.get(round_number, 0) <= time.monotonic() < end_time:
-                break
-            is_blocked = round_number in retry_times and self._reads.is_round_blocked(round_number)
+        end_time = time.monotonic() + PASS_DURATION_S
+
+        async def maintain_round(round_number: int) -> None:
+            if time.monotonic() >= end_time:
+                return
+            is_blocked = round_number in self._checks.retry_times and self._reads.is_round_blocked(round_number)
             if not is_blocked or any(blob.round_number == round_number for blob in progress.blobs_in_use):
                 await self._maintain_round(round_number, self._progress or progress)
+
+        await map_concurrently(maintain_round, self._checks.list_due_rounds(), self._repairer.choose_concurrency())
         # A site that returns needs the report of its last round, so reports are the last data to be evicted for space.
         progress = self._progress or progress
         has_other_work = progress.round_number > progress.ended_round_number or self._transfer is not None
@@ -350,16 +359,27 @@ class Maintenance:
             await run_disk_task(self._store.working_copies.stripe_files.delete_pool)
             for age in range(options.local_round_count) if self._archiver else ():
                 checks.schedule_routine_check(progress.ended_round_number - age)
+            for round_number in self._pinned_rounds:
+                checks.schedule_routine_check(round_number)
         if progress.is_publishing:
             await self._collect_sealed_round(progress.round_number)
         return progress
 
     async def _find_damage(self, progress: PoolProgress) -> None:
+        """One corrupt piece is evidence about its disk. The node counts as unchecked until it has read all others."""
         quarantined_names = await run_disk_task(self._directory.list_quarantined_pieces)
-        for name in quarantined_names - self._quarantined_names:
-            if piece := parse_quarantined_name(name):
-                self._corrupt_count += 1
-                self._checks.schedule_check(piece.blob.round_number, is_suspect=True)
+        new_pieces = list(filter(None, map(parse_quarantined_name, quarantined_names - self._quarantined_names)))
+        suspect_rounds = {piece.blob.round_number for piece in new_pieces}
+        if new_pieces and not self._unread_rounds:  # What the last reads have found takes one more, clean pass.
+            self._unread_rounds = set(await run_disk_task(self._directory.list_rounds))
+            suspect_rounds |= self._unread_rounds
+        elif self._unread_rounds == set():
+            self._unread_rounds = None
+            for piece in filter(None, map(parse_quarantined_name, quarantined_names)):
+                self._checks.schedule_routine_check(piece.blob.round_number)  # It deletes the replaced files.
+        for round_number in suspect_rounds:
+            self._checks.schedule_check(round_number, is_suspect=True)
+        self._corrupt_count += len(new_pieces)
         self._quarantined_names = quarantined_names
         self._corrupt_names &= quarantined_names
         unreadable_blobs = await run_disk_task(self._store.unreadable_blobs.list_blobs)
@@ -385,7 +405,7 @@ class Maintenance:
                     await run_disk_task(self._directory.delete_piece, piece)
 
     async def _maintain_round(self, round_number: int, progress: PoolProgress) -> None:
-        self._checks.start_check()
+        self._checks.start_check(round_number)
         self._reads.start_check(round_number)
         check, start_time = RoundCheck(), time.monotonic()
         quarantined_names = {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
@@ -394,7 +414,10 @@ class Maintenance:
         listing_time_s = min(MAX_LISTING_TIME_S, time.monotonic() - start_time)
         try:
             await self._restore_quarantined_pieces(quarantined_names, inventory)
+            await self._read_suspect_pieces(round_number)
             await self._verify_failed_pieces(round_number, check)
+            if not round_number and progress.reference_error:
+                check.has_failed, check.error = True, progress.reference_error
             if 0 < round_number <= progress.ended_round_number:
                 await self._maintain_ended_round(round_number, progress, inventory, check)
             else:
@@ -405,7 +428,7 @@ class Maintenance:
                 # The only copy of a blob that no report names yet may still be of use.
                 quarantined_names = {name for name in quarantined_names if _is_replaced(name, inventory)}
             self._record_pieces(round_number, await run_disk_task(self._directory.list_pieces, round_number))
-            if check.is_repaired:
+            if check.is_repaired and self._unread_rounds is None:  # Until then the files make a restart read again.
                 await run_disk_task(self._directory.delete_quarantined_pieces, quarantined_names)
                 self._quarantined_names -= quarantined_names
         except ReadPendingError:  # The result of the previous check stands.
@@ -465,6 +488,14 @@ class Maintenance:
                 self._quarantined_names.discard(name)
             else:
                 self._corrupt_names.add(name)
+
+    async def _read_suspect_pieces(self, round_number: int) -> None:
+        """Read the round's pieces at full speed, if a corrupt piece has put the whole disk in doubt."""
+        if self._unread_rounds and round_number in self._unread_rounds:
+            pieces = await run_disk_task(self._directory.list_pieces, round_number)
+            if not all([await self._scrub_piece(piece, math.inf) for piece in pieces]):
+                self._checks.schedule_check(round_number, is_suspect=True)  # This check's listing has those pieces.
+            self._unread_rounds.discard(round_number)
 
     async def _verify_failed_pieces(self, round_number: int, check: RoundCheck) -> None:
         for piece in [piece for piece in self._unverified_pieces if piece.blob.round_number == round_number]:
@@ -565,12 +596,14 @@ class Maintenance:
                 archived_blobs = await archiver.find_archived_blobs(round_number, blobs)
             except RefusalError as error:
                 archiver, check.is_work_left, check.error = None, True, str(error)
-        current = await self._refresh_progress(round_number, progress, ended.submissions - archived_blobs, inventory)
-        if progress.expired_round_count < round_number <= current.expired_round_count:
+        unarchived_submissions = ended.submissions & ended.needed_blobs - archived_blobs
+        current = await self._refresh_progress(progress, unarchived_submissions, inventory)
+        if progress.window.expired_round < round_number <= current.window.expired_round:
             self._checks.schedule_routine_check(round_number)
         kept_blobs = ended.select_kept_blobs(current, archived_blobs, inventory)
         await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
         await self._restore_evicted_blobs((archived_blobs | replaceable_blobs) & blobs_in_use, inventory, check)
+        pinned_blobs = await self._pin_references(ended, archived_blobs, inventory, check)
 
         is_suspect, is_evictable = round_number in self._checks.suspect_rounds, self._check_eviction(ended)
         plan = ended.plan_round(
@@ -582,6 +615,7 @@ class Maintenance:
             },
             is_evictable=is_evictable,
             is_report_evictable=round_number <= self._evicted_report_count,
+            pinned_blobs=pinned_blobs,
         )
         await self._repairer.repair_blobs(plan.blobs_to_repair, inventory, is_suspect, check)
         if self._archiver is not None:
@@ -607,6 +641,21 @@ class Maintenance:
         if failure is not None:
             raise failure
 
+    async def _pin_references(
+        self, ended: EndedRound, archived_blobs: set[BlobRef], inventory: Inventory, check: RoundCheck
+    ) -> set[BlobRef]:
+        """Return the references that stay on the nodes, so that no publication waits for the archive."""
+        space, references = self._directory.space, ended.progress.next_references
+        self._pinned_rounds.discard(ended.round_number)
+        if not (blobs := ended.blobs & references) or space.is_space_requested():
+            return set()
+        self._pinned_rounds.add(ended.round_number)
+        if evicted_blobs := {blob for blob in blobs & archived_blobs if not inventory.holdings[blob]}:
+            available_bytes = await run_disk_task(space.measure_free_bytes) - space.reserved_bytes
+            if available_bytes >= REFERENCE_SPACE_FACTOR * sum(blob.size for blob in references):
+                await self._restore_evicted_blobs(evicted_blobs, inventory, check)
+        return blobs
+
     def _check_eviction(self, ended: EndedRound) -> bool:
         """Return whether the round's pieces may be evicted now. One that must wait for ``may_evict`` is remembered."""
         is_due = ended.age >= self._store.options.local_round_count or self._directory.space.is_space_requested()
@@ -621,12 +670,12 @@ class Maintenance:
         round_number = ended.round_number
         # A slow transfer is followed by another check, which must not start the same deletions again.
         must_purge = ended.is_expired and (
-            round_number not in self._purged_rounds or bool(archived_blobs - ended.undeleted_blobs)
+            round_number not in self._purged_rounds or bool(archived_blobs - ended.needed_blobs)
         )
 
         async def transfer_blobs() -> None:
             if must_purge:
-                await archiver.delete_blobs(round_number, ended.blobs - ended.undeleted_blobs)
+                await archiver.delete_blobs(round_number, ended.blobs - ended.needed_blobs)
                 if not ended.submissions and (reports := await archiver.list_records(round_number) - ended.blobs):
                     lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
                     await archiver.delete_blobs(round_number, lost_submissions)
@@ -659,7 +708,8 @@ class Maintenance:
         if self._transfer is None:
             self._transfer = round_number, (task := start_task(archive_round()))
             if (await asyncio.wait([task], timeout=TRANSFER_WAIT_S))[0]:
-                self._transfer = self._transfer_error = None
+                if self._transfer == (round_number, task):  # Otherwise a concurrent check has collected it.
+                    self._transfer = self._transfer_error = None
                 task.result()
                 return
         check.is_work_left, check.error = True, check.error or self._transfer_error
@@ -675,10 +725,10 @@ class Maintenance:
                 self._transfer_error = str(error)
 
     async def _refresh_progress(
-        self, round_number: int, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory
+        self, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory
     ) -> PoolProgress:
         """Read ``progress`` again if ``blobs`` lack pieces, which nodes with a newer one may have deleted."""
-        if not progress.retention_round_count or round_number <= progress.expired_round_count:
+        if not progress.retention_round_count:
             return progress
         fault_tolerance = self._store.peers.fault_tolerance - len(inventory.absent_nodes)
         if all(count_tolerated_losses(inventory.holdings[blob]) >= fault_tolerance for blob in blobs):

@@ -4,10 +4,12 @@ from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.storage.blobs.layout import Piece, count_tolerated_losses
 from coframe.storage.blobs.repair import Inventory
 
 MIN_LOCAL_REPORT_COUNT = 2
+NO_RETENTION = RetentionWindow()
 
 
 @dataclass(frozen=True)
@@ -17,14 +19,18 @@ class PoolProgress:
     is_publishing: bool
     blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
     retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
-    deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
+    window: RetentionWindow = NO_RETENTION  # A node deletes only what this does not need.
+    # What this needs, no retention has let expire, not even an earlier and shorter one. Its absence is a loss.
+    undeleted: RetentionWindow = NO_RETENTION
+    reference_error: str | None = None  # Why ``undeleted`` lacks its references, so that no margin is known.
+    next_references: frozenset[BlobRef] = frozenset()  # Of the next round's fills. Only a lack of space evicts them.
     may_evict: bool = True  # A node without the archive cannot read an evicted blob.
     archive_conflict: str | None = None  # Names a node that has published another archive than this one.
-    reference_payloads: frozenset[BlobRef] = frozenset()  # Of expired rounds, but a retained round can read them.
 
     @property
-    def expired_round_count(self) -> int:
-        return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
+    def is_provisional(self) -> bool:
+        """Another read may give a better result without any write."""
+        return not self.may_evict or self.reference_error is not None
 
     def list_recovered_rounds(self) -> set[int]:
         """Return the rounds whose weights a restored pool has received before it has ended them."""
@@ -34,7 +40,10 @@ class PoolProgress:
 def list_new_rounds(previous: PoolProgress, progress: PoolProgress) -> list[int]:
     """Return the rounds that need their first check."""
     recovered_rounds = progress.list_recovered_rounds() - previous.list_recovered_rounds()
-    return [*recovered_rounds, *range(previous.ended_round_number + 1, progress.ended_round_number + 1)]
+    rounds = [*recovered_rounds, *range(previous.ended_round_number + 1, progress.ended_round_number + 1)]
+    if bool(previous.reference_error) != bool(progress.reference_error):  # The check of round 0 reports the error.
+        rounds += [0, *{blob.round_number for blob in progress.undeleted.references}]
+    return rounds
 
 
 def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_round_count: int | None) -> list[int]:
@@ -42,9 +51,11 @@ def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_ro
     rounds = []
     for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
         rounds += [0] if local_round_count is None else [0, round_number - local_round_count]
-    counts = previous.expired_round_count, progress.expired_round_count
+    counts = previous.window.expired_round, progress.window.expired_round
     rounds += range(min(counts) + 1, max(counts) + 1)
-    rounds += [blob.round_number for blob in previous.reference_payloads - progress.reference_payloads]
+    released_blobs = previous.window.references - progress.window.references
+    released_blobs |= previous.undeleted.references - progress.undeleted.references
+    rounds += {blob.round_number for blob in released_blobs | previous.next_references - progress.next_references}
     last_round = 0 if local_round_count is None else progress.ended_round_number
     changed_blobs = previous.blobs_in_use ^ progress.blobs_in_use
     rounds += [blob.round_number for blob in changed_blobs if blob.round_number <= last_round]
@@ -94,30 +105,28 @@ class EndedRound:
     @property
     def is_expired(self) -> bool:
         """The longest retention applies: one node's mistyped one must delete nothing, least of all from the archive."""
-        return self.round_number <= self.progress.expired_round_count
+        return self.round_number <= self.progress.window.expired_round
 
     @property
     def submissions(self) -> set[BlobRef]:
         return {blob for blob in self.blobs if blob.kind is BlobKind.SUBMISSION}
 
     @property
-    def undeleted_blobs(self) -> set[BlobRef]:
-        return (self.blobs - self.submissions if self.is_expired else self.blobs) | self.progress.reference_payloads
+    def needed_blobs(self) -> set[BlobRef]:
+        return set(filter(self.progress.window.is_needed, self.blobs))
 
     def list_obsolete_pieces(self) -> list[Piece]:
-        needed_blobs = self.undeleted_blobs | self.progress.blobs_in_use
+        needed_blobs = self.needed_blobs | self.progress.blobs_in_use
         return [piece for piece in self.own_pieces if piece.blob not in needed_blobs]
 
     def select_kept_blobs(
         self, current: PoolProgress, archived_blobs: set[BlobRef], inventory: Inventory
     ) -> set[BlobRef]:
         """Return the blobs whose absence is a loss. ``current`` may be newer than ``progress``."""
-        if self.is_expired or self.round_number <= current.expired_round_count:
-            return self.blobs - self.submissions
-        if self.round_number <= self.progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
-            unarchived_submissions = self.submissions - archived_blobs
-            return self.blobs - unarchived_submissions | select_readable_blobs(unarchived_submissions, inventory)
-        return self.blobs
+        needed_blobs = set(filter(current.window.is_needed, self.needed_blobs))
+        # What another node or an earlier retention has deleted is not lost.
+        expired_blobs = {blob for blob in needed_blobs - archived_blobs if not current.undeleted.is_needed(blob)}
+        return needed_blobs - expired_blobs | select_readable_blobs(expired_blobs, inventory)
 
     def plan_round(
         self,
@@ -128,8 +137,9 @@ class EndedRound:
         restorable_blobs: Collection[BlobRef],
         is_evictable: bool,
         is_report_evictable: bool,
+        pinned_blobs: Set[BlobRef] = frozenset(),
     ) -> RoundPlan:
-        """``restorable_blobs`` lack a piece that this node may have lost.
+        """``restorable_blobs`` lack a piece that this node may have lost. ``pinned_blobs`` stay on the nodes.
 
         The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep. Another
         node may have evicted its pieces early. It does not restore those, so they do not count as missing.
@@ -141,7 +151,7 @@ class EndedRound:
         def is_local(blob: BlobRef) -> bool:
             if blob.kind is BlobKind.RECORD:
                 return self.age < MIN_LOCAL_REPORT_COUNT
-            return not is_evictable and blob in restorable_blobs
+            return (not is_evictable or blob in pinned_blobs) and blob in restorable_blobs
 
         # The report goes last, since only it tells what the nodes must keep while the archive is unreachable.
         is_report_due = is_report_evictable and not unarchived_blobs
@@ -151,6 +161,7 @@ class EndedRound:
             if is_evictable
             and piece.blob in kept_blobs
             and piece.blob not in blobs_in_use
+            and piece.blob not in pinned_blobs
             and (is_report_due or piece.blob.kind is not BlobKind.RECORD)
         ]
         local_blobs = {blob for blob in readable_blobs if blob in blobs_in_use or is_local(blob)}

@@ -5,23 +5,29 @@ each node keeps that shard or a full copy. So nodes that act at the same time, o
 invariant between them.
 """
 
+import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from coframe.concurrency.memory_budget import MemoryBudget
+from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.erasure import MAX_SHARD_COUNT
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import FULL_COPY, Holdings, Piece, count_tolerated_losses, get_fault_tolerance
 from coframe.storage.blobs.messages import ListPieces
+from coframe.storage.blobs.placement import MIN_DISTANT_ROUND_TRIP_S
 from coframe.storage.blobs.space import WriteClass
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 
 DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
 MAX_LISTING_GAP_S = 120.0  # Two listings that are further apart do not show that a node was silent in between.
+DISTANT_CONCURRENCY = 16  # Of the rounds, and of all their blobs. With distant nodes, both mostly wait for replies.
+MAX_BUFFERED_BYTES = 128 << 20  # Unless one blob is larger.
 
 
 @dataclass
@@ -102,6 +108,12 @@ class Repairer:
         self._silence_start_time: float | None = None  # Since when some readable node has not listed its pieces.
         self._listing_time = 0.0
         self._max_shard_size = 0
+        self._permits, self._memory = asyncio.Semaphore(DISTANT_CONCURRENCY), MemoryBudget(MAX_BUFFERED_BYTES)
+        self._recoding_lock = asyncio.Lock()
+
+    def choose_concurrency(self) -> int:
+        round_trips_s = map(self._store.peers.health.view.get_round_trip_s, range(self._node_count))
+        return DISTANT_CONCURRENCY if max(round_trips_s) >= MIN_DISTANT_ROUND_TRIP_S else 1
 
     async def fetch_inventory(self, round_number: int) -> Inventory:
         peers = self._store.peers
@@ -132,7 +144,8 @@ class Repairer:
 
         An unreachable node probably has its pieces, so its absence alone starts no repair.
         """
-        for blob in blobs:
+
+        async def repair_blob(blob: BlobRef) -> None:
             holdings = inventory.holdings[blob]
             code = None
             if blob.kind is not BlobKind.SUBMISSION and blob.round_number == 0 and self._node_index not in holdings:
@@ -149,6 +162,8 @@ class Repairer:
                 check.has_failed |= code is not None and not is_added
                 check.tolerated_loss_count = min(check.tolerated_loss_count, count_tolerated_losses(holdings))
 
+        await map_concurrently(repair_blob, list(blobs), self.choose_concurrency())
+
     async def recode_blobs(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
         """Replace full copies and degraded writes with one shard a node. The round must have ended.
 
@@ -156,12 +171,19 @@ class Repairer:
         deadlock. The last space is therefore taken only to replace a piece, and only in the order of the node indices.
         """
         # All nodes use one order, so that even nearly full disks complete some blob, which frees its full copies.
-        for blob in sorted(blobs, key=lambda blob: blob.digest):
+        if blobs := [blob for blob in blobs if self._needs_recoding(blob, inventory.holdings[blob])]:
+            async with self._recoding_lock:
+                await self._recode_in_order(sorted(blobs, key=lambda blob: blob.digest), inventory, check)
+
+    def _needs_recoding(self, blob: BlobRef, holdings: Holdings) -> bool:
+        piece = self._store.get_at_rest_piece(blob)
+        if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
+            return False
+        return holdings.get(self._node_index) != {piece.data_shard_count} and not self._store.is_at_rest(holdings)
+
+    async def _recode_in_order(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
+        for blob in blobs:
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
-            if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
-                continue
-            if self._store.is_at_rest(holdings):
-                continue
             code = piece.data_shard_count
             own_codes = holdings.get(self._node_index, set())
             self._max_shard_size = max(self._max_shard_size, 0 if code in own_codes else piece.size)
@@ -194,7 +216,7 @@ class Repairer:
             if not may_use_last_space:  # An eighth of a small reserve does not hold a shard.
                 byte_count = piece.size + self._max_shard_size
                 await run_disk_task(self._store.directory.space.require_space, byte_count, WriteClass.RECODING)
-            async with self._throttle.yield_to_traffic():
+            async with self._permits, self._memory.reserve_bytes(piece.blob.size), self._throttle.yield_to_traffic():
                 data = await self._store.read_blob(piece.blob)
                 await run_disk_task(self._store.directory.store_piece, piece, data)
         except RefusalError as error:

@@ -16,12 +16,14 @@ class RoundChecks:
         self.pending: dict[int, RoundCheck] = {}
         self.suspect_rounds: set[int] = set()  # Rounds of which this node may have lost pieces.
         self.retry_times: dict[int, float] = {}
-        self._repeated_rounds: set[int] = set()  # Scheduled since the running check started.
+        self._scrub_times: dict[int, float] = {}  # When the scrubber scheduled a round that nothing else has.
+        self._repeated_rounds: set[int] = set()  # Scheduled since their latest check started.
         self._outdated_rounds: set[int] = set()  # Those among them whose earlier results no longer count.
 
     def schedule_check(self, round_number: int, is_suspect: bool = False) -> None:
         self.pending[round_number] = RoundCheck()
         self.retry_times.pop(round_number, None)
+        self._scrub_times.pop(round_number, None)
         self._outdated_rounds.add(round_number)
         if is_suspect:
             self.suspect_rounds.add(round_number)
@@ -31,10 +33,25 @@ class RoundChecks:
         if round_number >= 0:
             self.pending.setdefault(round_number, RoundCheck(is_checked=True, is_examined=True))
             self._repeated_rounds.add(round_number)
+            self._scrub_times.pop(round_number, None)
 
-    def start_check(self) -> None:
-        self._repeated_rounds.clear()
-        self._outdated_rounds.clear()
+    def schedule_scrub_check(self, round_number: int) -> None:
+        """Like ``schedule_routine_check``, but behind all other checks and the scrubber's earlier ones."""
+        scrub_time = self._scrub_times.get(round_number) if round_number in self.pending else time.monotonic()
+        self.schedule_routine_check(round_number)
+        if scrub_time is not None:
+            self._scrub_times[round_number] = scrub_time
+
+    def list_due_rounds(self) -> list[int]:
+        """First attempts lead, and among them round 0 and the newest: the next revision depends on those."""
+        now, retry_times = time.monotonic(), self.retry_times
+        due_rounds = [number for number in self.pending if retry_times.get(number, 0) <= now]
+        return sorted(due_rounds, key=lambda n: (self._scrub_times.get(n, 0), retry_times.get(n, 0), n > 0, -n))
+
+    def start_check(self, round_number: int) -> None:
+        self._scrub_times.pop(round_number, None)
+        self._repeated_rounds.discard(round_number)
+        self._outdated_rounds.discard(round_number)
 
     def record_check(self, round_number: int, check: RoundCheck) -> None:
         if round_number not in self._outdated_rounds:
