@@ -23,7 +23,7 @@ from coframe.aggregation.site_votes import VoteHistory, cast_vote
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource, interleave_episodes
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.gate_config import Q16_ONE, Vote
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
@@ -70,10 +70,14 @@ class VotingSite(TrainingSite):
     votes: Votes = "honest"
     histories: list[VoteHistory | None] = field(default_factory=lambda: [None])
 
-    def cast_vote(self, context: RoundContext) -> bool | UnsetType:
+    def cast_vote(self, context: RoundContext) -> Vote | UnsetType:
         if self.votes != "honest":
             return UNSET if self.votes == "none" else self.votes == "always"
-        vote, self.histories[0] = cast_vote(self.histories[0], MODEL, context.base_weights, self.held_out)
+        is_best = context.record.base_revision == context.record.best_revision
+        margin = context.rules.get_objection_margin(context.config.gates)
+        vote, self.histories[0] = cast_vote(
+            self.histories[0], context.config.model, context.base_weights, self.held_out, is_best, margin
+        )
         return vote
 
 

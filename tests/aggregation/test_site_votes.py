@@ -2,17 +2,21 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.site_votes import MIN_IMPROVEMENT, cast_vote, count_votes
+from benchmarks.learning.ageing import VotingSite
+from coframe.aggregation.assets import encode_withheld_episodes
+from coframe.aggregation.site_votes import MIN_IMPROVEMENT, cast_vote, count_objections, count_votes
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.warehouse import generate_episodes
-from tests.known_issues.pools import STEM, create_definition, create_site
+from tests.known_issues.pools import STEM, create_definition, create_site, measure_error
 from tests.known_issues.scenarios import get_largest_published_regression, remove_withheld_episodes
 
 ROUND_COUNT = 10
@@ -121,3 +125,80 @@ def test_check_on_few_independent_windows_is_inconclusive(definition, frame_stri
     federation.assets = dataclasses.replace(federation.assets, stem=stem)
     result = federation.run_round([create_site(seed) for seed in range(3)])
     assert (result.skip, result.metrics.is_inconclusive) == (None, expected)
+
+
+def test_site_objects_beyond_the_margin_of_its_lowest_error_and_of_the_best_revision(definition):
+    good = definition.genesis_weights
+    medium, poor = good * 7 // 8, good * 3 // 4
+    held_out, history, votes = generate_episodes(STEM, 5, 32), None, []
+    for weights, is_best in ((good, True), (medium, True), (medium, False), (poor, False), (good, False)):
+        vote, history = cast_vote(history, definition.config.model, weights, held_out, is_best, MIN_IMPROVEMENT)
+        votes.append(vote)
+    assert votes == [False, "worse_than_lowest", "worse_than_lowest", "worse_than_best", False]
+    assert cast_vote(history, definition.config.model, poor, held_out, False)[0] is False
+
+
+@pytest.mark.parametrize(
+    ("best_count", "lowest_count", "other_count", "expected"),
+    [
+        (51, 0, 49, "worse_than_best"),
+        (30, 21, 49, "worse_than_lowest"),
+        (30, 20, 50, UNSET),
+        (30, 0, 20, UNSET),  # Most honest sites are absent.
+    ],
+)
+def test_objection_needs_a_majority_that_a_lying_30_percent_cannot_form(
+    best_count, lowest_count, other_count, expected
+):
+    votes = ["worse_than_best"] * best_count + ["worse_than_lowest"] * lowest_count + [False] * other_count
+    assert count_objections(votes, 50) == expected
+
+
+def measure_overfitting(definition, has_held_out_episodes):
+    """Return the largest rise of the error in other warehouses. The withheld episodes resemble the trained ones."""
+    recordings = [generate_episodes(STEM, 400 + index, 10) for index in range(3)]
+
+    def select_episodes(rows, sources):
+        columns = zip(*((item.frame_features[rows], item.action_features[rows]) for item in sources), strict=True)
+        return Episodes(*map(np.concatenate, columns))
+
+    withheld_bytes = encode_withheld_episodes(select_episodes(slice(2), recordings))
+    federation = Federation(dataclasses.replace(definition, withheld_bytes=withheld_bytes), 4, 1)
+    sites = [
+        VotingSite(
+            EpisodeSource(select_episodes(slice(6), [item])),
+            held_out=select_episodes(slice(6, None), [item]),
+            votes="honest" if has_held_out_episodes else "none",
+        )
+        for item in recordings
+    ]
+    errors = []
+    for _ in range(24):
+        errors.append(measure_error(federation.config.model, federation.weights))
+        federation.run_round(sites)
+    return (max(errors) - errors[0]) * Q16_ONE
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "has_held_out_episodes",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="small-pool-regression: no site has episodes to vote with"
+            ),
+        ),
+    ],
+)
+def test_pool_limits_a_loss_that_the_withheld_episodes_do_not_show(definition, has_held_out_episodes):
+    assert measure_overfitting(definition, has_held_out_episodes) < 3 * definition.config.gates.regression_limit
+
+
+@pytest.mark.parametrize(("vote", "expected"), [(False, 1), ("worse_than_lowest", 0)])
+def test_improved_result_becomes_the_best_revision_only_without_an_objection(definition, vote, expected):
+    federation = Federation(definition, 1, 1)
+    result = federation.run_round([FixedVoteSite(create_site(seed).source, vote=vote) for seed in range(14)])
+    assert result.metrics.improves_on_best
+    assert federation.open_round().record.best_revision == expected

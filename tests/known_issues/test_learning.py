@@ -106,9 +106,12 @@ def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(
     assert weights[-1] / weights[:-1].mean() > 0.75
 
 
-def test_steady_shares_keep_nine_tenths_of_the_improvement_while_sites_leave_and_join(definition, sites):
-    round_count, generator = 20, np.random.default_rng(0)
-    memberships = [range(4)] * 3 + [range(round_count + 1)] * 8 + [range(5, round_count + 1)] * 3
+@pytest.mark.parametrize(("last_round", "round_count"), [(3, 20), (24, 56)])
+def test_steady_shares_keep_nine_tenths_of_the_improvement_while_sites_leave_and_join(
+    definition, sites, last_round, round_count
+):
+    generator, end = np.random.default_rng(0), round_count + 1
+    memberships = [range(last_round + 1)] * 3 + [range(end)] * 8 + [range(last_round + 2, end)] * 3
     members = [IntermittentSite(site, 0, generator, numbers) for site, numbers in zip(sites, memberships, strict=True)]
     gates = replace(definition.config.gates, steady_share_limit=1)
     expected = measure_improvement(Federation(definition, SEED, 1, gates), members, round_count)

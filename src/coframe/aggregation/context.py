@@ -44,7 +44,7 @@ from coframe.aggregation.shares import (
     select_shares,
     update_shares,
 )
-from coframe.aggregation.site_votes import count_votes
+from coframe.aggregation.site_votes import count_objections, count_votes
 from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, FACTOR_BITS, OuterStep
 from coframe.aggregation.weight_cap import cap_weights
@@ -56,7 +56,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
-from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview, Vote
 from coframe.protocol.members import Roster
 from coframe.protocol.organizations import divide_weight, merge_votes
 from coframe.protocol.pool_config import PoolConfig
@@ -245,7 +245,7 @@ class RoundContext:
         delta_id: bytes = b"",
         participant: str = "",
         thread_count: int = 1,
-        approves_base: bool | UnsetType = UNSET,
+        approves_base: Vote | UnsetType = UNSET,
         cache: DecodingCache | None = None,
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
@@ -395,7 +395,8 @@ class RoundContext:
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them. May raise ``ChangedInputError``."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        is_approved = count_votes(merge_votes(_list_measurements(accepted)), self.record.quorum)
+        votes = merge_votes(_list_measurements(accepted))
+        is_approved, objection = count_votes(votes, self.record.quorum), count_objections(votes, self.record.quorum)
         total_weight = self._sum_weights(accepted)
         finished = self._get_result_check().validate_revision(applied, total_weight, thread_count, is_approved)
         update_effect = self._gates.measure_update_effect(applied.weights, thread_count)
@@ -405,9 +406,10 @@ class RoundContext:
                 f"the references of the result's check in round {self.record.round_number} have changed in memory; "
                 "test this machine's memory"
             )
-        return finished._replace(
-            metrics=replace(finished.metrics, update_effect=update_effect, previous_sketch=self._previous_sketch)
+        metrics = replace(
+            finished.metrics, update_effect=update_effect, previous_sketch=self._previous_sketch, objection=objection
         )
+        return finished._replace(metrics=metrics, is_new_best=finished.is_new_best and objection is UNSET)
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
@@ -454,8 +456,9 @@ class RoundContext:
                 entry.participant: AcceptedDelta(entry.payload, measured, keys.get(entry.participant, UNSET))
                 for entry, measured in zip(accepted, _list_measurements(accepted), strict=True)
             }
-            has_regressed = self.rules.ends_harmful_fills and (metrics.regression or 0) > 0
-            shares = update_shares(self.config, history, deltas, mean, omitted_sites, has_regressed)
+            limits_fade = self.rules.ends_harmful_fills
+            has_regressed = limits_fade and (metrics.regression or 0) > 0
+            shares = update_shares(self.config, history, deltas, mean, omitted_sites, has_regressed, limits_fade)
             history = replace(history, shares=shares)
         return replace(
             review, history=history, fill_weights=fill_weights or UNSET, omitted_sites=tuple(omitted_sites) or UNSET
@@ -564,7 +567,7 @@ class RoundContext:
         partial_sum: PartialSum | None,
         thread_count: int,
         participant: str,
-        approves_base: bool | UnsetType,
+        approves_base: Vote | UnsetType,
     ) -> Verdict:
         verdict, layers = gated
         if verdict.refusal or not verdict.measurements:

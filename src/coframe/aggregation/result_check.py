@@ -35,6 +35,11 @@ STALE_EPISODES_ADVICE = (
     "The validation episodes no longer resemble the sites' logs: most sites prefer revisions that are worse on them. "
     "Replace them with `coframe pool configure --validation-logs PATH`."
 )
+OBJECTION_ADVICE = (
+    "Most sites find the model worse on their held-out episodes than an earlier revision, so no result becomes the "
+    "best one, and a further loss is reverted. If the validation episodes do not show this, give the pool more "
+    "recordings with `coframe pool configure --validation-logs PATH`."
+)
 INCONCLUSIVE_CHECK_ADVICE = (
     "The check of the result was inconclusive: its error is too wide to exclude a regression beyond "
     "gates.regression_limit. Give it more recordings with `coframe pool configure --validation-logs PATH`."
@@ -169,11 +174,17 @@ def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetric
     more_halvings = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT)
     fewer_halvings = max(0, history.rate_halving_count - 1)
     history = replace(history, reverts_to_best=False, revert_count=UNSET)
+    if metrics.objection == "worse_than_best":
+        return replace(history, reverts_to_best=True, rate_halving_count=more_halvings)
     if metrics.stale_episodes:
         halving_count = more_halvings if regression > limit else fewer_halvings
         return replace(history, rate_halving_count=halving_count, stale_episodes=metrics.stale_episodes)
     if regression <= limit // 2:
-        return replace(history, rate_halving_count=fewer_halvings) if metrics.improves_on_best else history
+        return (
+            replace(history, rate_halving_count=fewer_halvings)
+            if metrics.improves_on_best and not metrics.objection
+            else history
+        )
     if metrics.is_base_approved is not UNSET and regression <= limit and (metrics.base_regression or 0) <= limit // 2:
         return history
     return replace(history, reverts_to_best=True, rate_halving_count=more_halvings)

@@ -56,7 +56,8 @@ class CombiningRules:
     centers_frames: bool = False  # Whether sites train on, and use the revisions with, centered frames.
     allows_growth: bool = False  # Whether a round can have a wider model than its base revision.
     keeps_best_after_growth: bool = False  # Whether the best revision is widened too, and not replaced by the base.
-    ends_harmful_fills: bool = False  # Whether a regression halves the shares of the sites that have left.
+    ends_harmful_fills: bool = False  # Whether a regression or a short membership speeds up a departed site's fade.
+    has_objections: bool = False  # Whether a vote can be an ``Objection``.
     checks_references: bool = False  # Whether a reference delta is bound to its site's key, and to the residual limit.
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
@@ -83,6 +84,10 @@ class CombiningRules:
         if self.allows_growth and published.weights.size != record.base_weights.size:
             return UNSET
         return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
+
+    def get_objection_margin(self, limits: GateConfig) -> int | None:
+        """Return the increase of a site's Q16 ratio to which it objects. It is the one that starts a revert."""
+        return limits.regression_limit // 2 if self.has_objections else None
 
     def select_roster_shares(self, shares: SiteShares | UnsetType, roster: Roster) -> SiteShares | UnsetType:
         """Return the shares with which a round opens. A site loses its share also if that round publishes nothing."""

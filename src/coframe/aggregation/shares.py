@@ -157,10 +157,12 @@ def update_shares(
     mean: RoundMean,
     omitted_sites: Collection[str],
     has_regressed: bool = False,
+    limits_fade: bool = False,
 ) -> SiteShares | UnsetType:
     """Return the state after a published round. It drops the references of ``omitted_sites``.
 
-    Steady shares hide nothing from members that read all deltas, and a large pool needs none.
+    Steady shares hide nothing from members that read all deltas, and a large pool needs none. With
+    ``limits_fade``, a site that has left fades over no more rounds than it took part in.
     """
     previous, limit = select_shares(config, history), config.gates.steady_share_limit
     limit = DEFAULT_STEADY_SHARE_LIMIT if limit is UNSET else limit
@@ -171,6 +173,8 @@ def update_shares(
     sites = {}
     for site, share in shares.sites.items():
         remaining_count = share.payload.round_number + MAX_REFERENCE_AGE - mean.update.round_number
+        if limits_fade:
+            remaining_count = min(remaining_count, GRACE_ROUND_COUNT + share.accepted_count - share.missed_count)
         if site not in accepted and site not in omitted_sites and remaining_count > 0:
             sites[site] = _update_absent_share(share, remaining_count, has_regressed)
     for site, delta in accepted.items():

@@ -5,6 +5,10 @@ from dataclasses import replace
 from coframe.formats.version5 import VERSION_5, VERSION_5_COMBINING
 
 VERSION_6_COMBINING = replace(
-    VERSION_5_COMBINING, keeps_best_after_growth=True, ends_harmful_fills=True, checks_references=True
+    VERSION_5_COMBINING,
+    keeps_best_after_growth=True,
+    ends_harmful_fills=True,
+    has_objections=True,
+    checks_references=True,
 )
 VERSION_6 = replace(VERSION_5, version=6, combining=VERSION_6_COMBINING)

@@ -28,6 +28,11 @@ Weight = Annotated[int, msgspec.Meta(ge=0, le=FULL_WEIGHT)]
 Sketch = Annotated[bytes, msgspec.Meta(min_length=SKETCH_LENGTH, max_length=SKETCH_LENGTH + EFFECT_SKETCH_LENGTH)]
 """A random int8 projection of a delta. It is as confidential as the delta, so no report holds it."""
 
+Objection = Literal["worse_than_best", "worse_than_lowest"]
+"""Version 6. A site's held-out error of the base far exceeds that of the best revision, or else its lowest so far."""
+Vote = bool | Objection
+VOTE_ORDER: tuple[Vote, ...] = ("worse_than_best", "worse_than_lowest", False, True)
+
 
 class IncreaseGate(Message, frozen=True):
     """Bounds on one Q16 measurement of a delta, of which larger values are worse."""
@@ -137,7 +142,7 @@ class Measurements(Message, frozen=True):
     # Version 5. ``weight`` is the smallest of these two and ``reputation``.
     gate_weight: Weight | UnsetType = UNSET
     steady_weight: Weight | UnsetType = UNSET
-    approves_base: bool | UnsetType = UNSET  # Version 5. That of the commitment.
+    approves_base: Vote | UnsetType = UNSET  # Version 5. That of the commitment.
     affiliation: Affiliation | UnsetType = UNSET  # Version 5. ``weight`` has been divided by its site count.
 
     @property
@@ -209,6 +214,7 @@ class RoundMetrics(Message, frozen=True):
     # The digest of the validation episodes, if the vote overruled them. The base then stands for the best revision.
     stale_episodes: Digest | UnsetType = UNSET
     previous_sketch: Sketch | UnsetType = UNSET  # Version 5. Of the record's ``previous_update``, which is public.
+    objection: Objection | UnsetType = UNSET  # Version 6. The strongest one that enough sites share.
 
     @property
     def improves_on_best(self) -> bool:

@@ -4,6 +4,7 @@ A round's roster fixes the organizations, and each accepted verdict repeats that
 its organization has no ``Affiliation``, so these rules leave the rounds of format versions 1 to 4 unchanged.
 """
 
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from coframe.protocol.data_keys import DataKey
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import Measurements
+from coframe.protocol.gate_config import VOTE_ORDER, Measurements, Vote
 from coframe.protocol.members import Affiliation, Member
 from coframe.protocol.rounds import Refusal, Verdict
 
@@ -62,7 +63,8 @@ def divide_weight(measured: Measurements, affiliation: Affiliation | UnsetType) 
     return replace(measured, weight=weight, clip=clip, affiliation=affiliation)
 
 
-def merge_votes(measurements: Sequence[Measurements]) -> list[bool | UnsetType]:
-    """Return each organization's vote on the base: that of most of its voting sites. A tie does not approve."""
+def merge_votes(measurements: Sequence[Measurements]) -> list[Vote | UnsetType]:
+    """Return each organization's vote on the base: the median of its voting sites. A tie does not approve."""
     groups = ([measurements[index].approves_base for index in group] for group in group_by_organization(measurements))
-    return [UNSET if set(votes) == {UNSET} else votes.count(True) > votes.count(False) for votes in groups]
+    ranks = ([VOTE_ORDER.index(vote) for vote in votes if vote is not UNSET] for votes in groups)
+    return [VOTE_ORDER[statistics.median_low(row)] if row else UNSET for row in ranks]

@@ -18,7 +18,7 @@ from coframe.protocol.encoding import (
     hash_message,
 )
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
+from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch, Vote
 from coframe.protocol.members import Affiliations, MemberName, Salt, Standing
 from coframe.protocol.signatures import Signed
 from coframe.protocol.site_shares import SiteShares
@@ -127,7 +127,7 @@ class Commitment(HashedMessage, frozen=True):
     payload_size: PositiveCount
     trace_root: Digest
     version: Literal[1] = 1
-    approves_base: bool | UnsetType = UNSET  # In rounds of version 5. The site's vote, or UNSET if it abstains.
+    approves_base: Vote | UnsetType = UNSET  # From version 5. The site's vote, or UNSET if it abstains.
     has_reader_list: Literal[True] | UnsetType = UNSET  # Version 5. No reader that is added later may read the delta.
 
     @property

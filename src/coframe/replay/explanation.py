@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, STALE_EPISODES_ADVICE
+from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, OBJECTION_ADVICE, STALE_EPISODES_ADVICE
 from coframe.formats.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
@@ -302,6 +302,8 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
         )
     if report.metrics is not None and report.metrics.stale_episodes:
         notes.append(f"The sites' vote overruled the check of the result. {STALE_EPISODES_ADVICE}")
+    if report.metrics is not None and report.metrics.objection:
+        notes.append(OBJECTION_ADVICE)
     if report.metrics is not None and report.metrics.is_inconclusive:
         notes.append(INCONCLUSIVE_CHECK_ADVICE)
     if summary.shuffled_after is not None and summary.shuffled_after - (summary.one_step_after or 0) < MIN_ACTION_GAP:

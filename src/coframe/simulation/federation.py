@@ -23,7 +23,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import Observer, train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
-from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview, Vote
 from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
 
@@ -67,7 +67,7 @@ class TrainingSite:
         vote = self.cast_vote(context)
         return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed), approves_base=vote)
 
-    def cast_vote(self, context: RoundContext) -> bool | UnsetType:
+    def cast_vote(self, context: RoundContext) -> Vote | UnsetType:
         """A site without held-out episodes abstains."""
         return UNSET
 

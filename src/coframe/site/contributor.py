@@ -21,6 +21,7 @@ from coframe.formats import get_round_format
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.encoding import Bytes, derive_bytes
+from coframe.protocol.gate_config import Vote
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, Refusal, RoundRecord
 
@@ -45,7 +46,7 @@ class Contribution:
     trace_root: str
     warning: Refusal | None = None  # The refusal that the gates predict.
     transition_count: int | None = None  # The distinct transitions that the examples were drawn from.
-    approves_base: bool | UnsetType = UNSET  # For ``Commitment``.
+    approves_base: Vote | UnsetType = UNSET  # For ``Commitment``.
 
 
 class AuditResponder(Protocol):

@@ -23,6 +23,7 @@ from coframe.model.layout import get_parameter_count, split_layers
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.gate_config import Vote
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment
 from coframe.site.advice import get_advice
@@ -184,11 +185,12 @@ class LogContributor(Contributor):
         except (CoframeError, OSError) as error:
             logger.warning("the input transform was not updated", cause=str(error))
 
-    def _cast_vote(self, job: TrainingJob) -> bool | UnsetType:
+    def _cast_vote(self, job: TrainingJob) -> Vote | UnsetType:
         if not self._is_daemon:
             return UNSET
         try:
-            return self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights).cast_vote()
+            model = self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights)
+            return model.cast_vote(job.record.base_revision == job.record.best_revision)
         except (CoframeError, OSError) as error:
             logger.warning("the site abstains from the vote on the base revision", cause=str(error))
             return UNSET

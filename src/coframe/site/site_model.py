@@ -17,12 +17,13 @@ from coframe.aggregation.site_votes import VoteHistory, cast_vote
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.datasets import LogOptions, LogSource
 from coframe.datasets.clips import Clip
+from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.formats import Int32Array
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import derive_bytes, hash_bytes
 from coframe.protocol.error_reports import HeldOutScore
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.gate_config import Q16_ONE, Vote
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.action_rotation import (
     FIT_TRANSITION_COUNT,
@@ -224,12 +225,14 @@ class SiteModel:
         )
         return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
 
-    def cast_vote(self) -> bool | msgspec.UnsetType:
-        """Return whether the site approves this revision as a round's base, or UNSET if it reports no errors."""
+    def cast_vote(self, is_best: bool) -> Vote | msgspec.UnsetType:
+        """Return the site's vote on this revision as a round's base, or UNSET if it reports no errors."""
         if not self.settings.disclosure.report_errors or not self.source.held_out_episode_count:
             return msgspec.UNSET
         held_out = self.load_transform().transform_episodes(self.held_out)
-        vote, history = cast_vote(load_record(self.directory, VoteHistory), self.config.model, self.weights, held_out)
+        margin = get_round_format(self.config.version).combining.get_objection_margin(self.config.gates)
+        previous = load_record(self.directory, VoteHistory)
+        vote, history = cast_vote(previous, self.config.model, self.weights, held_out, is_best, margin)
         save_record(self.directory, history)
         return vote
 

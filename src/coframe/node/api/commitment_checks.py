@@ -24,6 +24,11 @@ async def check_commitment(records: Records, state: RoundState, signed: Signed[C
     verify_commitment(record, roster, signed)
     config = await records.get_config(record.config)
     round_format = get_round_format(config.version)
+    if isinstance(commitment.approves_base, str) and not round_format.combining.has_objections:
+        message = (
+            f"approves_base is {commitment.approves_base!r}, expected a boolean in format version {config.version}"
+        )
+        raise RefusalError(Reason.MALFORMED_REQUEST, message)
     if commitment.payload_size > (limit := round_format.get_payload_size(config)):
         message = f"payload_size is {commitment.payload_size}, expected {limit} at most"
         raise RefusalError(Reason.REQUEST_TOO_LARGE, message)

@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, STALE_EPISODES_ADVICE
+from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, OBJECTION_ADVICE, STALE_EPISODES_ADVICE
 from coframe.formats import get_round_format
 from coframe.node.api.address_routes import count_announced_nodes, describe_pending_announcement
 from coframe.node.api.context import ApiContext
@@ -256,6 +256,8 @@ async def read_status(
     if report is not None and config is not None:
         if report.get_next_history().stale_episodes == config.validation_digest:
             notices.append(STALE_EPISODES_ADVICE)
+        if report.metrics is not None and report.metrics.objection:
+            notices.append(OBJECTION_ADVICE)
         if report.metrics is not None and report.metrics.is_inconclusive:
             progress_notices.append(INCONCLUSIVE_CHECK_ADVICE)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
