@@ -1,6 +1,7 @@
 """The decisions of a recovery, as tables. ``cluster/test_old_disks.py`` and ``test_restore.py`` run its paths."""
 
 import itertools
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -289,7 +290,7 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
         (RecoveryStatus("recovering", 2, ("a", "b", "c")), ["read-only", "2 more of these sites: a, b, c", "site run"]),
         (RecoveryStatus("awaiting_acknowledgments", 1, ("a",)), ["withheld", "1 more", "--abandon-sites"]),
         (RecoveryStatus("recovering", needs_administrator=True), ["administrator", "pool reconcile"]),
-        (RecoveryStatus("recovering", 1, ("a",), awaits_all_members=True), ["these members: a", "site join"]),
+        (RecoveryStatus("recovering", 1, ("a",), True, awaits_all_members=True), ["these members: a", "site join"]),
         (
             RecoveryStatus("awaiting_acknowledgments", 1, ("a",), retired_sites=("a",)),
             ["revoked", "keeps every"],
@@ -298,5 +299,6 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
     ],
 )
 def test_notice_says_for_whom_the_pool_waits_and_what_to_do(status, expected_parts):
+    assert not re.search(rb'"[abc]"', encode_message(status.replace_names(())))
     assert [part for part in expected_parts if part not in describe_recovery(status)] == []
     assert describe_recovery(RecoveryStatus()) is None

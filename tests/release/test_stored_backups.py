@@ -3,22 +3,26 @@
 import asyncio
 import re
 import shutil
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool import upgrade
 from coframe.cli.pool.upgrade_check import OutdatedPrograms
-from coframe.client.credentials import load_credentials
+from coframe.client.credentials import Credentials, load_credentials
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.members import Member
 from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH
+from coframe.protocol.signatures import SigningKey
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
 from tests.support.commands import invoke_command
@@ -68,11 +72,7 @@ async def test_snapshot_from_before_the_upgrade_continues_the_later_chain(pool):
     replace_node_directory(pool, snapshot_path)
     async with pool.run_node():
         await pool.run_command("reconcile")
-
-        async def has_lost_head():
-            return (await pool.administrator.get_head()).message == lost_head
-
-        await wait_until(has_lost_head)  # The administrator's older log can resume the pool before the site's arrives.
+        assert (await pool.administrator.get_head()).message == lost_head
         assert (await pool.publish_round(4)).parent_hash == hash_message(lost_head)
 
 
@@ -172,6 +172,40 @@ async def test_upgrade_stops_at_a_site_that_holds_another_revision_with_the_numb
         await pool.upgrade_site()
         await pool.upgrade_format()
         assert (await pool.publish_round(3)).parent_hash == pool.revision_hashes[2]
+
+
+@pytest.mark.parametrize("pool", ["v4"], indirect=True)
+@pytest.mark.parametrize("is_genuine", [False, True])
+async def test_upgrade_waits_for_each_site_and_takes_no_revision_from_only_one(pool, is_genuine):
+    """The site ``other`` stands for the holder of a later revision, or of a stolen disk."""
+
+    async def supply_child(client, needs):
+        if needs.first_revision is not None:
+            await client.request("POST", RECOVERY_REVISIONS_PATH, object, [child])
+
+    async def has_state(**expected):
+        status = await fetch_recovery_status(pool.administrator)
+        return status == replace(status, **expected)
+
+    await pool.finish_old_round()
+    shared_key = NodeDirectory(pool.directory / "pool/node-0").load_secrets().get_shared_key()
+    credentials = Credentials(load_credentials(pool.site_directory).identity, "other", SigningKey.generate())
+    async with pool.run_node(), PoolClient(credentials) as other:
+        await pool.administrator.put_members([Member("other", public_key=credentials.key.public_key)])
+        head = (await pool.administrator.get_head()).message
+        child = shared_key.sign_message(replace(head, number=3, round_number=3, parent_hash=hash_message(head)))
+        async with PoolClient(load_credentials(pool.site_directory)) as client, Witness(client):
+            await wait_until(partial(has_state, state="awaiting_acknowledgments", pending_sites=("other",)))
+            async with Witness(other, supply_data=supply_child):
+                await wait_until(partial(has_state, unconfirmed_senders=("other",)))
+                with pytest.raises(CoframeError, match="only other sent revision 3"):
+                    await pool.run_command("reconcile", "--wait-s", 1)
+                await (
+                    pool.run_command("reconcile", "--abandon-sites", "--wait-s", 0)
+                    if is_genuine
+                    else pool.run_command("revoke", "other")
+                )
+                assert (await pool.administrator.get_head()).message == (child.message if is_genuine else head)
 
 
 async def test_archive_of_the_first_release_opens_whole_and_its_backup_needs_no_archive(pool):

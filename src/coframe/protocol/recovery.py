@@ -3,6 +3,7 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 RECOVERY_STATUS_PATH = "/v1/status/recovery"
 DISCONTINUITY_PATH = "/v1/admin/discontinuity"
@@ -24,3 +25,8 @@ class RecoveryStatus(Struct, frozen=True):
     weights_revision: int = 0  # The revision whose weights the next round starts from.
     round_number: int = 0  # The newest round that is known to have opened.
     lost_round_count: int = 0  # The newest rounds, whose reports only the lost disks had.
+
+    def replace_names(self, placeholder: tuple[str, ...]) -> "RecoveryStatus":
+        """Return the status for a viewer, with ``placeholder`` for each list that names a site."""
+        lists = [name for name in self.__struct_fields__ if isinstance(getattr(self, name), tuple)]
+        return replace(self, **{name: placeholder for name in lists if getattr(self, name)})

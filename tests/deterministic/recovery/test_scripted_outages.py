@@ -31,7 +31,7 @@ from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
 from tests.deterministic.recovery.schedule import RecoverySchedule
-from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior
+from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, list_variants
 from tests.deterministic.schedule import run_scenario, run_schedule
 from tests.deterministic.sites import LONG_POLL_MS, create_client
 from tests.deterministic.world import SITE_HOST, World
@@ -496,10 +496,10 @@ def test_rollback_gives_a_forger_no_second_challenge():
     run_script(Script.commit_twice_across_a_rollback)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weights that return make their loss look forged")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="adoption-after-two-restores: their loss looks forged")
 def test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them():
     """The first restore lacks the best revision's weights and chooses an earlier one. The second has them again."""
-    assert run_schedule(500107777).violation is None
+    assert all(run_schedule(seed).violation is None for seed in list_variants(500207020, 40))
 
 
 @pytest.mark.parametrize("seed", [500200492, 500212461])

@@ -231,9 +231,9 @@ async def read_status(
     notices += filter(None, [await describe_blocked_opening(context.runtime.metadata, state, settings)])
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
-    shown_names = (HIDDEN_SITES,) if hides_sites and recovery.pending_sites else recovery.pending_sites
+    shown_recovery = recovery.replace_names((HIDDEN_SITES,)) if hides_sites else recovery
     notice_sites = {}
-    if (recovery_notice := describe_recovery(replace(recovery, pending_sites=shown_names))) is not None:
+    if (recovery_notice := describe_recovery(shown_recovery)) is not None:
         notice_sites[recovery_notice] = sorted(recovery.pending_sites)
         notices.append(recovery_notice)
     skipped_round_count = state.ended_round_number - state.head.round_number
@@ -308,7 +308,7 @@ async def read_status(
         format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors, enrolled_names),
-        recovery=replace(recovery, pending_sites=()) if hides_sites else recovery,
+        recovery=recovery.replace_names(()) if hides_sites else recovery,
         wrong_results=wrong_results,
         regions=[
             replace(region, round_trips_ms=_measure_round_trips(blobs.peers.health.view, region, node_regions))

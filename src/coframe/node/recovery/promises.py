@@ -38,14 +38,13 @@ class PromiseCounter:
             reply.promising_key for reply in replies.values() if plan is None or plan.needs in (None, reply.supplied)
         }
         promised_ids = {witness_id for key, witness_id in ids_by_key.items() if key in supplying_keys}
-        # A member that asks to join has no log, and nothing to supply.
-        invitation_hashes = {reply.promising_key for reply in replies.values()} - {None}
-        promised_ids |= {get_id(member.name) for member in invited if member.invitation_hash in invitation_hashes}
-        has_administrator = any(
-            member.is_active_administrator and member.public_key in supplying_keys for member in self.members
-        )
+        # Neither an administrator nor a member that asks to join has anything to supply.
+        keys = {reply.promising_key for reply in replies.values()} - {None}
+        administrators = [item for item in self.members if item.is_active_administrator and item.public_key in keys]
+        joining = [member for member in invited if member.invitation_hash in keys]
+        promised_ids |= {get_id(member.name) for member in administrators + joining}
         enrolled_ids = [get_id(member.name) for member in self._list_possible_holders()]
-        return find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
+        return find_missing_promises(self.changes, self.final_index, promised_ids, bool(administrators), enrolled_ids)
 
     def _list_possible_holders(self) -> list[Member]:
         """Return the sites that a later entry may have appointed, and the administrators who may have enrolled more.

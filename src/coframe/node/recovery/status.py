@@ -11,6 +11,7 @@ from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
 from coframe.node.recovery.replies import read_replies
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
+from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.witnesses import MissingPromises, choose_witnesses, get_witness_name, needs_retired_witness
 from coframe.replay.explanation import format_names
@@ -45,12 +46,14 @@ def _add_missing(status: RecoveryStatus, missing: MissingPromises | None, counte
     if missing is None:
         return status
     enrolled_ids = {counter.enrollments.get_current_id(item.name) for item in counter.members if not item.is_revoked}
+    pending_names = tuple(sorted(set(map(get_witness_name, missing.witness_ids))))
+    administrator_names = {member.name for member in counter.members if member.role is Role.ADMINISTRATOR}
     return replace(
         status,
         missing_site_count=missing.site_count,
-        pending_sites=tuple(sorted(set(map(get_witness_name, missing.witness_ids)))),
+        pending_sites=pending_names,
         retired_sites=tuple(sorted(set(map(get_witness_name, set(missing.witness_ids) - enrolled_ids)))),
-        needs_administrator=missing.needs_administrator,
+        needs_administrator=missing.needs_administrator or not administrator_names.isdisjoint(pending_names),
     )
 
 
@@ -122,7 +125,7 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."
-    kind = "members" if status.awaits_all_members else "sites"
+    kind = "members" if status.awaits_all_members and status.needs_administrator else "sites"
     sites = f"{status.missing_site_count} more of these {kind}: {format_names(status.pending_sites) or 'none is left'}"
     if status.unconfirmed_senders:
         return (
