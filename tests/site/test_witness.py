@@ -6,7 +6,7 @@ import errno
 import pytest
 
 from coframe.client import log_file
-from coframe.client.credentials import save_credentials
+from coframe.client.credentials import Credentials, save_credentials
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Durability, Witness, store_log
@@ -53,6 +53,20 @@ async def test_log_is_durable_before_it_is_acknowledged(pool, create_site, tmp_p
             patch.undo()
             await wait_for_acknowledgment(pool.log)
             assert LogFile(tmp_path, Role.SITE).read_log().entries == tuple(pool.log.entries)
+
+
+async def test_witness_continues_with_a_rotated_key(pool, create_site, credentials, tmp_path, monkeypatch):
+    async def refuse_previous_key(witness, wait_ms):
+        if witness._pool.credentials.key.public_key != key.public_key:
+            raise RefusalError(Reason.UNAUTHENTICATED, "the key was replaced")
+        is_adopted.set()
+        await asyncio.Future()
+
+    key, is_adopted = SigningKey.generate(), asyncio.Event()
+    save_credentials(tmp_path, Credentials(credentials.identity, credentials.name, key))
+    monkeypatch.setattr(Witness, "_send_report", refuse_previous_key)
+    async with create_site():
+        await wait_until(is_adopted.is_set)
 
 
 async def test_delta_is_submitted_while_the_log_request_stalls(pool, create_site, monkeypatch):

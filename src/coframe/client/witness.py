@@ -13,6 +13,7 @@ from typing import Any, Self
 import structlog
 from msgspec.structs import replace
 
+from coframe.client.credentials import Credentials
 from coframe.client.log_file import LOG_FILE_NAMES, LogFile
 from coframe.client.transport import PoolClient
 from coframe.concurrency.retries import RetryPolicy, retry_operation
@@ -65,6 +66,7 @@ class Witness:
     def __init__(self, client: PoolClient, file: LogFile | None = None, supply_data: Supplier | None = None) -> None:
         self.log = WitnessLog() if file is None else file.read_log()  # Only ever what is durable.
         self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
+        self.load_credentials: Callable[[], Credentials] | None = None  # A rotation may have replaced the client's.
         self.changes = Notifier()
         self.supply_lock = asyncio.Lock()  # Held while headers or weights are uploaded.
         self.is_recovering = False  # As of the newest reply.
@@ -130,7 +132,13 @@ class Witness:
     async def _follow_log(self) -> None:
         async def poll_log() -> None:
             started_at = time.monotonic()
-            if not await self._exchange_report(MAX_WAIT_MS):
+            try:
+                has_changed = await self._exchange_report(MAX_WAIT_MS)
+            except RefusalError as error:
+                if error.reason != Reason.UNAUTHENTICATED or not await self._adopt_rotated_key():
+                    raise
+                return
+            if not has_changed:
                 await asyncio.sleep(started_at + MIN_POLL_INTERVAL_S - time.monotonic())
 
         def leave_node(error: Exception, failure_count: int) -> None:
@@ -143,6 +151,17 @@ class Witness:
         poll_through_outage = partial(retry_operation, poll_log, RetryPolicy(MIN_POLL_INTERVAL_S), UnavailableError)
         while True:
             await retry_operation(poll_through_outage, ERROR_RETRY_POLICY, (CoframeError, OSError), leave_node)
+
+    async def _adopt_rotated_key(self) -> bool:
+        """The site itself notices a rotation only with its next request, which may wait for this witness."""
+        credentials = self._pool.credentials
+        with suppress(CoframeError, OSError):
+            credentials = self.load_credentials() if self.load_credentials else credentials
+        if (previous := self._pool).credentials.key.public_key == credentials.key.public_key:
+            return False
+        self._pool = PoolClient(credentials, previous.connection.options)
+        await previous.close()
+        return True
 
     async def _exchange_report(self, wait_ms: int) -> bool:
         """Send one report and act on the reply. Return whether the next report will differ."""

@@ -109,8 +109,9 @@ def _repair_blobs(pool: SimulatedPool, is_selected: Callable[[BlobRef], bool]) -
         host.disk |= blobs
 
 
-def start_nodes(pool: SimulatedPool) -> None:
-    puts = build_recovery_records(pool.etcd.records)
+def start_nodes(pool: SimulatedPool, is_from_memory: bool = False) -> None:
+    """Nodes that resume from memory snapshots begin no recovery."""
+    puts = {} if is_from_memory else build_recovery_records(pool.etcd.records)
     pool.etcd.before_commit(puts, 0)
     pool.etcd.records |= puts
     for host in pool.world.nodes:

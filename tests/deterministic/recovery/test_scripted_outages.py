@@ -34,7 +34,7 @@ from tests.deterministic.recovery.schedule import RecoverySchedule
 from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, list_variants
 from tests.deterministic.schedule import run_scenario, run_schedule
 from tests.deterministic.sites import LONG_POLL_MS, create_client
-from tests.deterministic.world import SITE_HOST, World
+from tests.deterministic.world import SITE_HOST, World, poll_until
 from tests.support.submissions import expect_refusal
 
 
@@ -43,6 +43,14 @@ class ForkError(Exception):
 
 
 class SecondDrawError(Exception):
+    pass
+
+
+class BackwardReadError(Exception):
+    pass
+
+
+class StallError(Exception):
     pass
 
 
@@ -371,6 +379,50 @@ class Script(RecoverySchedule):
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         await self.publish_revisions()
 
+    async def roll_back_a_site_with_the_nodes(self) -> None:
+        await self.publish_revisions()
+        snapshot, site = take_snapshot(self._pool), self._sites[0]
+        log, revision_count = site.log_file.log, len(site.revisions)
+        self._sites[1].stop()
+        await self.publish_revisions((0,))
+        site.stop()
+        site.log_file.log, site.revisions, site.record, site.pending = log, site.revisions[:revision_count], None, None
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self.publish_revisions()
+
+    async def resume_from_a_memory_snapshot(self) -> None:
+        await self.publish_revisions()
+        snapshot = take_snapshot(self._pool)
+        await self.publish_revisions(count=2)
+        for site in self._sites:
+            site.stop()
+        stop_nodes(self._pool)
+        change_disks(self._pool, DiskLoss.ROLLBACK, (0,), snapshot)
+        start_nodes(self._pool, is_from_memory=True)
+        reading = self._reader.start_task(create_client(self._pool, "admin").get_head())
+        if await poll_until(reading.done, 1) and reading.result().message.number < self._checker.final_revision_number:
+            raise BackwardReadError
+
+    async def restart_beside_an_absent_site(self) -> None:
+        await self.publish_revisions()
+        self._sites[1].stop()
+        self.restart_nodes()
+        if not await poll_until(lambda: self._checker.state.is_serving, 30):
+            raise StallError
+
+    async def abandon_a_key_rotation(self) -> None:
+        await self.publish_revisions((0, 1, 2))
+        snapshot, site = take_snapshot(self._pool), self._sites[2]
+        for other in self._sites:
+            other.stop()
+        await self._reader.start_task(site.rotate_key("rotated"))
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self.publish_revisions()
+        site.start()
+        number = self._checker.round_state.round_number
+        if not await poll_until(lambda: site.accepted_round_number > number, 20):
+            raise StallError
+
     async def commit_twice_across_a_rollback(self) -> None:
         await Process("site0", SITE_HOST).start_task(self._commit_twice())
 
@@ -393,9 +445,11 @@ class Script(RecoverySchedule):
                 raise SecondDrawError
 
 
-def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 1) -> None:
-    policy = RoundPolicy(1, interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000)
-    scenario = RecoveryScenario(RECOVERY_PROFILE, node_count, 1, FORMAT_VERSION, policy, (Behavior.HONEST,) * 2, ())
+def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 1, quorum: int = 1) -> None:
+    policy = RoundPolicy(quorum, interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000)
+    scenario = RecoveryScenario(
+        RECOVERY_PROFILE, node_count, 1, FORMAT_VERSION, policy, (Behavior.HONEST,) * (quorum + 1), ()
+    )
     run = run_scenario(World(0, node_count), scenario, lambda *items: Script(*items).run_steps(steps))
     if run.violation is not None:
         raise ForkError(run.violation) if run.violation.kind == "fork" else run.violation
@@ -489,6 +543,26 @@ def test_disks_from_before_the_first_sites_ran_start_no_second_chain():
 )
 def test_disks_from_before_a_discontinuity_start_no_second_chain():
     run_script(Script.roll_back_before_a_discontinuity)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: one rolled-back site suffices")
+def test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain():
+    run_script(Script.roll_back_a_site_with_the_nodes)
+
+
+@pytest.mark.xfail(strict=True, raises=BackwardReadError, reason="memory-snapshots-skip-recovery: the head is old")
+def test_nodes_from_memory_snapshots_serve_no_old_head():
+    run_script(Script.resume_from_a_memory_snapshot)
+
+
+@pytest.mark.xfail(strict=True, raises=StallError, reason="restart-waits-for-sites: one absent site blocks the pool")
+def test_restart_with_current_disks_needs_only_the_quorum_of_a_round():
+    run_script(Script.restart_beside_an_absent_site)
+
+
+@pytest.mark.xfail(strict=True, raises=StallError, reason="abandoned-rotation-locks-site-out: it has only the new key")
+def test_site_takes_part_after_a_recovery_has_abandoned_its_key_rotation():
+    run_script(Script.abandon_a_key_rotation, quorum=2)
 
 
 @pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="second-challenge-after-rollback: a lost slot is reused")

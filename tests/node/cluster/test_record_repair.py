@@ -46,6 +46,7 @@ async def test_damaged_records_are_rebuilt(pool_path, is_running):
         revisions, path = await pool.administrator.list_revisions(), cluster.get_node_directory(0).database_path
         old_keys = [format_numbered_key(REVISION_PREFIX, number) for number in range(3)]
         old_keys += [format_numbered_key(RESULT_PREFIX, 1), MEMBER_KEY_PREFIX + pool.credentials.key.public_key]
+        old_keys += ["members/a"]  # Only the pool log has a second copy.
         old_records, recent_records = read_records(path, old_keys), read_records(path, [STATE_KEY])
         if not is_running:
             await cluster.stop()

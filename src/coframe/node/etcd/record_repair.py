@@ -1,17 +1,22 @@
 """Rebuilds the damaged records of a single node from their second copies. With etcd, the other members have those."""
 
 import asyncio
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 import structlog
 
 from coframe.formats import get_round_format
+from coframe.node.keys.key_files import read_trust_chain, update_node_keys
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.runtime import build_peer_network
 from coframe.node.settings import load_settings, read_node_set
 from coframe.node.state.damaged_records import DAMAGE_KEY, record_damage
 from coframe.node.state.ledger import (
+    LOGGED_PREFIXES,
     MEMBER_KEY_PREFIX,
     MEMBER_PREFIX,
     RESULT_PREFIX,
@@ -23,7 +28,9 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member
+from coframe.protocol.pool_log import LogEntry
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult
+from coframe.protocol.trust import TrustRoot
 from coframe.storage.blobs import BlobStore
 from coframe.storage.metadata.checksums import (
     STAGE_KEY,
@@ -77,6 +84,27 @@ async def _list_results(directory: NodeDirectory, intact: Records, round_number:
     return results
 
 
+def _list_logged_values(directory: NodeDirectory, intact: Records, key: str) -> Iterator[bytes]:
+    """Yield each value that an intact log entry has for ``key``, the newest first."""
+    chain, keys = read_trust_chain(directory), NodeKeys(directory.load_secrets().get_shared_key())
+    if chain is not None:
+        certified = update_node_keys(directory, 0, chain.key_set.message, None).certified
+        keys.adopt_keys(TrustRoot.from_confirmed_chain(chain.pool_id, chain), certified)
+    for value in filter(None, reversed(_select_values(intact, ENTRY_PREFIX))):
+        entry = decode_message(value, LogEntry)
+        if key in (records := decrypt_content(keys.get_data_key(entry.key_version), entry.ciphertext).records):
+            yield records[key].encode()
+
+
+def _select_match(key: str, damaged: bytes, candidates: Iterable[bytes]) -> bytes | None:
+    """What remains of the stored value, or of its checksum, tells which of the ``candidates`` it was."""
+    for value in candidates:
+        is_prefix = damaged.startswith(value) and len(damaged) <= len(value) + TRAILER_SIZE
+        if is_prefix or damaged.endswith(append_checksum(key, value)[-TRAILER_SIZE:]):
+            return value
+    return None
+
+
 async def _rebuild_value(directory: NodeDirectory, intact: Records, key: str, damaged: bytes) -> bytes | None:
     """Derive the value of ``key`` from the ``intact`` records, the reports and the node directory."""
     if key.startswith((ENTRY_PREFIX, REPLY_PREFIX)):
@@ -85,10 +113,10 @@ async def _rebuild_value(directory: NodeDirectory, intact: Records, key: str, da
         revision = await _read_revision(directory, intact, int(key.removeprefix(REVISION_PREFIX)))
         return None if revision is None else encode_message(revision)
     if key.startswith(RESULT_PREFIX):
-        for value in map(encode_message, await _list_results(directory, intact, int(key.removeprefix(RESULT_PREFIX)))):
-            # What remains of the stored value tells which report ended the round.
-            if damaged.startswith(value) or damaged.endswith(append_checksum(key, value)[-TRAILER_SIZE:]):
-                return value
+        results = await _list_results(directory, intact, int(key.removeprefix(RESULT_PREFIX)))
+        return _select_match(key, damaged, map(encode_message, results))
+    if key.startswith(LOGGED_PREFIXES):
+        return _select_match(key, damaged, _list_logged_values(directory, intact, key))
     if key.startswith(MEMBER_KEY_PREFIX):
         members = (decode_message(value, Member) for value in _select_values(intact, MEMBER_PREFIX))
         return next((item.name.encode() for item in members if MEMBER_KEY_PREFIX + str(item.public_key) == key), None)
