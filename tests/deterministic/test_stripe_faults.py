@@ -26,7 +26,9 @@ from tests.deterministic.world import World
 
 SLOW_STRIPE_S = 80.0
 SUM_TRANSFER_COUNT = 3 * 2 * 2  # In one attempt, each of the only region's 3 nodes gets 2 stripes from each of 2 peers.
-ONE_EVALUATOR_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
+ONE_EVALUATOR_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="repeated-processor-error: only one node evaluates each delta"
+)
 
 
 def run_honest_round(world: World, regions: str = ""):

@@ -5,6 +5,7 @@ import copy
 import random
 from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -16,7 +17,9 @@ from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.node.rounds import fills as fills_module
 from coframe.node.rounds.fills import FillSum
+from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.slot_table import SlotTable
+from coframe.node.state.blocked_publications import describe_blocked_publication
 from coframe.node.state.ledger import Slot, list_submissions
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
@@ -224,3 +227,18 @@ async def test_reference_above_a_lowered_residual_limit_is_omitted(federation, f
     assert await region.nodes[0].find_lost_sites(accepted) == region.sites[-1:] * is_omitted
     with pytest.raises(IntegrityError, match="residual of a reference delta") if is_omitted else nullcontext():
         await region.check_sealed_fills()
+
+
+async def test_status_names_a_closed_round_that_waits_for_a_reference(federation):
+    region, records = Region(federation, (0,)), {}
+    region.contents[region.context.record.get_history().shares.sites[region.sites[-1]].payload] = UnavailableError("")
+    table = Mock(read_sealed_submissions=AsyncMock(return_value=select_accepted_sites(region, SITE_COUNT - 1)))
+    metadata = Mock(get=AsyncMock(side_effect=records.get))
+    metadata.transact = AsyncMock(side_effect=lambda _, puts: records.update(puts))
+    director = Mock(failures=Mock(wait_for_change=AsyncMock(side_effect=[None, None, EOFError])))
+    with pytest.raises(EOFError):  # The plan is unchanged after two failed attempts.
+        await Publisher(metadata, *[None] * 6)._wait_for_other_lost_sites(
+            director, Mock(fills=region.nodes[0], table=table), Mock(round_number=3, lost_sites=())
+        )
+    assert "Round 3 waits" in await describe_blocked_publication(metadata, Mock(phase="closed", round_number=3))
+    assert await describe_blocked_publication(metadata, Mock(phase="closed", round_number=4)) is None

@@ -34,6 +34,7 @@ DISPOSABLE_PREFIXES = {
     "wrong_results/": "for display",
     "damaged_records": "for display",
     "blocked_opening": "for display",
+    "blocked_publication": "for display",
     "releases/": "for display; each request renews it",
     "known_addresses/": "each site confirms them again",
     "read_times/": "for display",

@@ -4,13 +4,15 @@ import asyncio
 import mmap
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Literal, TypeVar
 
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.base_weights import list_converted_weights
+from coframe.formats.growth import find_revision_model
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, HashedMessage, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -97,6 +99,18 @@ async def _download_file(client: PoolClient, blob: BlobRef, path: Path) -> None:
         raise RefusalError(error.reason, f"{error.message}; {advice}") from error
 
 
+async def _list_indirect_blobs(
+    record: RoundRecord, history: PoolHistory, read_config: Callable[[BlobRef], Awaitable[PoolConfig]]
+) -> list[BlobRef]:
+    """Return what a replay of the round reads beside the blobs of its report. A widening reads no genesis assets."""
+    config = await read_config(record.config)
+    revisions = [revision for revision, _ in list_converted_weights(record, history.revisions, config)]
+    blobs = [*config.list_blobs(), *(revision.weights for revision in revisions)]
+    if any(find_revision_model(revision, config) is None for revision in revisions):
+        blobs.append((await read_config(history.revisions[0].message.config)).assets)
+    return blobs
+
+
 async def export_bundle(
     client: PoolClient,
     directory: Path,
@@ -133,20 +147,15 @@ async def export_bundle(
         await save_blob(blob)
         return decode_message(get_blob_path(directory, blob).read_bytes(), message_type)
 
-    async def list_indirect_blobs(record: RoundRecord) -> list[BlobRef]:
-        config = await save_message(record.config, PoolConfig)
-        if not (converted := list_converted_weights(record, history.revisions, config)):
-            return config.list_blobs()
-        genesis_config = await save_message(history.revisions[0].message.config, PoolConfig)
-        return [*config.list_blobs(), *(revision.weights for revision, _ in converted), genesis_config.assets]
-
     await map_concurrently(save_blob, list_genesis_blobs(history), DOWNLOAD_CONCURRENCY)
     for index, result in enumerate(history.results):
         report = await save_message(result.message.report, RoundReport)
         if not is_round_lost(result.message):
             blobs = list_replayed_blobs(report)
             if not is_round_aborted(report):
-                blobs += await list_indirect_blobs(report.record)
+                blobs += await _list_indirect_blobs(
+                    report.record, history, partial(save_message, message_type=PoolConfig)
+                )
             await map_concurrently(save_blob, blobs, DOWNLOAD_CONCURRENCY)
         if on_progress is not None:
             on_progress(index + 1, len(history.results))

@@ -41,11 +41,11 @@ def locate_errors(location: str) -> Iterator[None]:
         raise IntegrityError(f"{location}: {error}") from error
 
 
-def is_blob_missing(error: BaseException | None) -> bool:
-    """Return whether ``error`` comes from a blob that the pool does not have."""
+def is_blob_missing(error: BaseException | None, reason: Reason = Reason.NOT_FOUND) -> bool:
+    """Return whether ``error`` comes from a blob that the pool does not have, or refuses for another ``reason``."""
     if isinstance(error, RefusalError):
-        return error.reason == Reason.NOT_FOUND
-    return error is not None and is_blob_missing(error.__cause__)
+        return error.reason == reason
+    return error is not None and is_blob_missing(error.__cause__, reason)
 
 
 def require_equal(subject: str, actual: object, expected: object) -> None:

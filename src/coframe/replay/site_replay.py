@@ -54,7 +54,7 @@ class SiteReplay:
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
         self._previous: ReportExtract | None = None
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
-        self._redacted_count = self._deleted_round_count = 0
+        self._redacted_count = self._deleted_round_count = self._withheld_count = 0
         self._has_timed_out = False
 
     async def replay_history(
@@ -153,6 +153,8 @@ class SiteReplay:
             unchecked.append(f"{subject}; only administrators and auditors read the data for that")
         if self._deleted_count:
             unchecked.append(f"the verdicts on {self._deleted_count} of the site's deltas, which the pool has deleted")
+        if self._withheld_count:
+            unchecked.append(f"the verdicts on {self._withheld_count} deltas that only the site's earlier key may read")
         if self._deleted_round_count:
             unchecked.append(f"the open deltas of {self._deleted_round_count} rounds, which the pool has deleted")
         if self._redacted_count:
@@ -290,5 +292,9 @@ class SiteReplay:
             record = replace(record, affiliations={self._name: measured.affiliation})
         computation = await recomputer.start_round(record, extract.secret, is_for_verdicts=True)
         recompute = partial(recompute_verdicts, recomputer, computation, [entry.submission])
-        if not await self._recompute_unless_deleted(recompute, [entry.submission]):
-            self._deleted_count += 1
+        try:
+            self._deleted_count += not await self._recompute_unless_deleted(recompute, [entry.submission])
+        except IntegrityError as error:  # After a reissue of the site's key, its name may have another owner.
+            if not (entry.submission.commitment.message.has_reader_list and is_blob_missing(error, Reason.FORBIDDEN)):
+                raise
+            self._withheld_count += 1

@@ -1,12 +1,14 @@
 """A reference delta is repaired, recoded and counted like a delta of a retained round, and stays on the nodes."""
 
+import asyncio
 import shutil
 
 import pytest
 
 from coframe.protocol.status import UNKNOWN_LOSS_COUNT
+from coframe.storage.blobs import service
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
-from tests.storage.blobs.store_cluster import StoreCluster
+from tests.storage.blobs.store_cluster import StoreCluster, create_blob
 
 SIZE = 100_000
 
@@ -80,3 +82,19 @@ async def test_reference_yields_to_the_next_round_and_returns_when_there_is_room
     await pool.run_until_idle()
     shutil.rmtree(archive)
     pool.cluster.check_invariant(reference, pool.contents[reference])
+
+
+async def test_read_of_an_evicted_blob_does_not_wait_for_a_hung_disk(start_cluster, archive, monkeypatch):
+    async def handle_or_hang(directory, request, body):
+        if directory.node_index == 2 and isinstance(request, service.messages.FindPieces):
+            hung_requests.append(request)
+            await is_read.wait()
+        return await handle_request(directory, request, body)
+
+    store, (blob, data) = (await start_cluster(3, archive_url=str(archive))).stores[0], create_blob(SIZE)
+    await store.archive.write_blob(blob, memoryview(data))
+    handle_request, hung_requests, is_read = service.handle_request, [], asyncio.Event()
+    monkeypatch.setattr(service, "handle_request", handle_or_hang)
+    assert await store.get(blob) == data
+    is_read.set()
+    assert len(hung_requests) == 1  # A second one follows the timeout of the first.

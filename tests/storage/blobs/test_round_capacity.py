@@ -33,7 +33,7 @@ async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, 
     assert await run_until_first(opener._follow_capacity(), results.get()) is expected
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="journal/bugs/concurrent-working-copies.md")
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="concurrent-working-copies: slow uploads overlap")
 async def test_concurrent_slow_uploads_fit_on_disks_that_just_pass_the_check(start_cluster):
     size, count = 1 << 20, 6
     cluster = await start_cluster(3, capacity_bytes=count * size // 2 + size + 200_000, reserved_bytes=0)

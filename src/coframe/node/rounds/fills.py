@@ -73,6 +73,7 @@ class FillSum:
         self._fills = Fills()
         self._lock = asyncio.Lock()
         self._is_sealed = False
+        self.has_unreadable_blob = False  # In any call of ``find_lost_sites``.
         self._timeout_counts: Counter[BlobRef] = Counter()
 
     def list_omitted_sites(self, lost_sites: Collection[str]) -> list[str]:
@@ -202,11 +203,16 @@ class FillSum:
         """
         round_number, tested_blobs, omitted_blobs = self._context.record.round_number, set[BlobRef](), set[BlobRef]()
 
+        def list_sites(blobs: set[BlobRef]) -> list[str]:
+            shares = self._shares
+            return [site for site in shares.sites if not blobs.isdisjoint(shares.list_blobs([site]))] if shares else []
+
         async def test_blob(blob: BlobRef) -> None:
             try:
                 content = await self._find_blob(blob)
             except UnavailableError as error:
-                logger.warning("reference_unreadable", round=round_number, error=str(error))
+                logger.warning("reference_unreadable", round=round_number, sites=list_sites({blob}), error=str(error))
+                self.has_unreadable_blob = True
                 return
             if content is None:
                 logger.warning("reference_lost", round=round_number, blob=blob.digest)
@@ -217,12 +223,11 @@ class FillSum:
                         logger.info("reference_refused", round=round_number, blob=blob.digest, cause=refusal.message)
                         omitted_blobs.add(blob)
 
-        while shares := self._shares:
-            lost_sites = [site for site in shares.sites if not omitted_blobs.isdisjoint(shares.list_blobs([site]))]
+        while True:
+            lost_sites = list_sites(omitted_blobs)
             # An omission raises the other sites' limits, so that a fill below the minimum weight can become a term.
             terms = self._context.list_fill_terms(accepted, self.list_omitted_sites(lost_sites))
             if not (blobs := {term.blob for term in terms} - tested_blobs):
                 return lost_sites
             await map_concurrently(test_blob, sorted(blobs, key=str), 4 * MAX_CONCURRENCY)
             tested_blobs |= blobs
-        return []

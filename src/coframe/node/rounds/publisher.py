@@ -1,5 +1,6 @@
 """Ends a sealed round with the result that the checking regions have signed."""
 
+from contextlib import suppress
 from typing import Any
 
 import structlog
@@ -14,10 +15,13 @@ from coframe.node.rounds.ending import SignedEnding, commit_ending, end_aborted_
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import Plan
 from coframe.node.rounds.stage_times import StageTimes
+from coframe.node.state.blocked_publications import record_blocked_publication
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.rounds import Refusal, select_accepted
 from coframe.protocol.signatures import Signed
+from coframe.storage.metadata import MetadataStore
 
 logger = structlog.get_logger()
 
@@ -25,6 +29,7 @@ logger = structlog.get_logger()
 class Publisher:
     def __init__(
         self,
+        metadata: MetadataStore,
         ledger: Ledger,
         records: Records,
         keys: NodeKeys,
@@ -32,7 +37,7 @@ class Publisher:
         peers: Peers,
         checkers: CheckerSelection,
     ) -> None:
-        self._ledger, self._records, self._keys = ledger, records, keys
+        self._metadata, self._ledger, self._records, self._keys = metadata, ledger, records, keys
         self._control, self._peers, self._checkers = control, peers, checkers
 
     async def end_round(self, state: RoundState, active: ActiveRound) -> RoundState | None:
@@ -87,3 +92,6 @@ class Publisher:
             accepted = select_accepted(await active.table.read_sealed_submissions())
             if (lost := tuple(await active.fills.find_lost_sites(accepted))) != plan.lost_sites:
                 return lost
+            if active.fills.has_unreadable_blob:
+                with suppress(RefusalError):  # The record is only for display.
+                    await record_blocked_publication(self._metadata, plan.round_number)

@@ -90,7 +90,7 @@ class CoreWorker:
         checkers, seals = self._follower.checkers, SealReader(view, self._follower, wakeups)
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
         self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
-        publisher = Publisher(ledger, records, runtime.keys, control, self.peers, checkers)
+        publisher = Publisher(runtime.metadata, ledger, records, runtime.keys, control, self.peers, checkers)
         timeouts = TimeoutRecorder(runtime.keys, control, ledger, records, self.peers, self._follower)
         self._controller = Controller(
             ledger, view, self.peers, self._follower, self._opener, publisher, timeouts, wakeups

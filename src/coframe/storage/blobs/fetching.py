@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 from coframe.concurrency.timing import MIN_REQUEST_LAG_S
@@ -39,17 +39,29 @@ class AbsentFromMajorityError(MissingPiecesError):
     """A majority has answered, and none of it has a piece. Only a node that has not answered can have one."""
 
 
-async def fetch_blob(peers: PeerGroup, blob: BlobRef, local_codes: Sequence[int] | None = None) -> memoryview:
+async def fetch_blob(
+    peers: PeerGroup,
+    blob: BlobRef,
+    local_codes: Sequence[int] | None = None,
+    on_absent_majority: Callable[[], None] = lambda: None,
+) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece.
 
     ``local_codes`` is a recent result of ``PieceDirectory.list_codes``, and saves that call.
+    ``on_absent_majority`` is called once a majority has answered without a piece, while the others are awaited.
     """
+
+    def is_first_pass_done(replies: dict[int, Reply]) -> bool:
+        if 2 * sum(not reply.pieces for reply in replies.values()) > len(peers.readable_nodes):
+            on_absent_majority()
+        return _has_enough_holders(replies)
+
     if (data := await _complete_local_shard(peers, blob, local_codes)) is not None:
         return data
     # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
     # and finds pieces that repair has recoded meanwhile.
     for verify in (False, True):
-        is_sufficient = (lambda _: False) if verify else _has_enough_holders
+        is_sufficient = (lambda _: False) if verify else is_first_pass_done
         replies = await peers.query_nodes(FindPieces(blob, verify), peers.readable_nodes, is_sufficient)
         holders, unknown_nodes = _list_holders(replies), set(peers.readable_nodes) - replies.keys()
         pieces = [piece for piece, nodes in holders.items() if len(nodes) >= piece.data_shard_count]

@@ -35,6 +35,7 @@ from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadSched
 
 CAPACITY_TIMEOUT_S = 2.0
 ARCHIVE_READ_COUNT = 8  # Concurrent ones.
+ARCHIVE_READ_DELAY_S = 1.0  # For the last nodes' replies, after those of a majority without a piece.
 WRITE_POLL_INTERVAL_S = 0.05
 FETCH_RETRY_POLICY = RetryPolicy(1.0)
 # A publication waits for the hash of the weights, and then for their write.
@@ -269,7 +270,7 @@ class BlobStore:
     ) -> tuple[memoryview, bool]:
         """Also return whether only the archive has the blob."""
         try:
-            return await fetch_blob(self.peers, blob, local_codes), False
+            return await self._fetch_pieces(blob, local_codes)
         except RefusalError as fetch_error:
             error = fetch_error
         if may_rebuild and blob.kind is BlobKind.REVISION:
@@ -290,6 +291,25 @@ class BlobStore:
         if blob.round_number and error.reason is Reason.NOT_FOUND:
             raise AbsentRoundBlobError(error.reason, error.message) from error
         raise error
+
+    async def _fetch_pieces(self, blob: BlobRef, local_codes: Sequence[int] | None) -> tuple[memoryview, bool]:
+        """A node whose disk hangs must not delay the read of an evicted blob until its requests time out."""
+        if (reader := self.archive_reader) is None:
+            return await fetch_blob(self.peers, blob, local_codes), False
+        has_absent_majority = asyncio.Event()
+
+        async def read_nodes() -> tuple[memoryview, bool]:
+            return await fetch_blob(self.peers, blob, local_codes, has_absent_majority.set), False
+
+        async def read_archive() -> tuple[memoryview, bool]:
+            await has_absent_majority.wait()
+            await asyncio.sleep(ARCHIVE_READ_DELAY_S)
+            with suppress(RefusalError):
+                if (data := await reader.read_blob(blob)) is not None:
+                    return data, True
+            return await asyncio.Future()
+
+        return await run_until_first(read_nodes(), read_archive())
 
     async def _read_archived_blob(self, blob: BlobRef) -> memoryview | None:
         return None if self.archive is None else await self.archive.read_blob(blob)
