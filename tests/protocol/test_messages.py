@@ -10,7 +10,7 @@ from coframe.formats import get_round_format
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.challenges import derive_challenge_seed
-from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.protocol.encoding import decode_message, describe_decode_error, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import (
     Commitment,
@@ -123,3 +123,10 @@ def test_changed_blob_is_detected():
     verify_blob(blob, b"content")
     with pytest.raises(IntegrityError, match=blob.digest):
         verify_blob(blob, b"contenT")
+
+
+def test_search_for_an_unknown_version_reads_only_the_ends_of_a_large_message():
+    """Any caller can send the message, and the search runs on the event loop."""
+    padding, version = b" " * (1 << 20), b'"version":99}'
+    assert "version is 99" in describe_decode_error(padding + version, ValueError("invalid"))
+    assert describe_decode_error(padding + version + padding, ValueError("invalid")) == "invalid"

@@ -41,7 +41,10 @@ class HashedMessage(Message, frozen=True):
 _ENCODER = msgspec.json.Encoder(order="sorted")
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _get_decoder = cache(msgspec.json.Decoder)
-_UNKNOWN_VERSION_PATTERN = re.compile(rb'"version"\s*:\s*([1-9][0-9]{1,17}|[%d-9])\s*[,}]' % (FORMAT_VERSION + 1))
+_UNKNOWN_VERSION_PATTERN = re.compile(
+    rb'"version"\s{0,64}:\s{0,64}([1-9][0-9]{1,17}|[%d-9])\s{0,64}[,}]' % (FORMAT_VERSION + 1)
+)
+_VERSION_SEARCH_SIZE = 256 << 10  # At each end of an invalid message. A sorted one ends with its own version.
 
 
 def encode_message(message: object) -> bytes:
@@ -64,7 +67,8 @@ def describe_decode_error(data: Bytes, error: Exception) -> str:
 
     Any client can send ``data``, so it is searched and not decoded: nested lists would cost 0.3 s for each MB.
     """
-    match = _UNKNOWN_VERSION_PATTERN.search(data)
+    search = _UNKNOWN_VERSION_PATTERN.search
+    match = search(data, 0, _VERSION_SEARCH_SIZE) or search(data, max(0, len(data) - _VERSION_SEARCH_SIZE))
     return (match and describe_unknown_version({"version": int(match[1])})) or str(error)
 
 
