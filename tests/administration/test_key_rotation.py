@@ -32,6 +32,7 @@ from tests.node.node_keys import load_node_keys
 from tests.support.commands import invoke_command
 from tests.support.definitions import MODEL
 from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
 
 
 class KeyPool(PoolFixture):
@@ -251,12 +252,19 @@ async def test_only_key_changes_need_the_root_key(pool: KeyPool, tmp_path: Path)
 
 
 async def test_old_copy_of_a_node_undoes_no_revocation(pool: KeyPool, tmp_path: Path):
+    async def is_key_refused() -> bool:
+        """Until a member has sent its chain, the node only says that it is recovering. It must never serve the site."""
+        with pytest.raises(UnavailableError) as refusal:
+            await pool.fetch_signer(0)
+        return "has not certified this node's key" in refusal.value.message
+
     path = pool.directory / "node-0"
     await pool.cluster.stop_node(0)
     shutil.copytree(path, tmp_path / "snapshot")
     pool.cluster.start()
     await pool.cluster.wait_until_ready()
     await pool.run_command("rotate-node-key")
+    await pool.wait_for_recovery()
     await pool.fetch_signer(0)
     await pool.cluster.stop()
     shutil.rmtree(path)
@@ -264,10 +272,11 @@ async def test_old_copy_of_a_node_undoes_no_revocation(pool: KeyPool, tmp_path: 
     offline_path = pool.root_key_path.rename(tmp_path / "offline")  # The cluster would certify the node's new key.
     pool.cluster.start()
     await pool.cluster.wait_until_ready()
-    with pytest.raises(UnavailableError, match="has not certified this node's key"):  # The site has sent its chain.
-        await pool.fetch_signer(0)
+    await wait_until(is_key_refused)
     offline_path.rename(pool.root_key_path)
-    assert list_node_keys(await pool.run_json_command("rotate-node-key")) == [await pool.fetch_signer(0)]
+    node_keys = list_node_keys(await pool.run_json_command("rotate-node-key"))
+    await pool.wait_for_recovery()
+    assert node_keys == [await pool.fetch_signer(0)]
 
 
 @pytest.mark.parametrize("command", ["rotate-node-key", "rotate-api-authority"])

@@ -211,3 +211,13 @@ async def test_held_revocations_apply_in_the_order_of_their_requests(api_node, i
     adopted = apply_held_changes(logged, await read_held_changes(api_node.context.runtime.metadata))
     assert all(decode_message(adopted[MEMBER_PREFIX + name], Member).is_revoked for name in ("site", first))
     assert adopted[KEY_WITHDRAWAL_PREFIX + "site"] == b"0"
+
+
+async def test_late_copy_of_a_revocation_changes_nothing_during_a_recovery(api_node):
+    await api_node.enroll_member("site")
+    request = api_node.administrator_key, "POST", "/v1/admin/revocations?request=1", ["site"]
+    assert await api_node.send_request(*request) == (200, None)
+    await api_node.context.membership.reinstate_members(["site"])
+    await enter_state(api_node, "recovering")
+    assert await api_node.send_request(*request) == (200, None)
+    assert not (await api_node.context.ledger.get_member("site")).is_revoked

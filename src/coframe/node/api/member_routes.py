@@ -98,7 +98,7 @@ def _build_held_records(call: Call, events: list[Event], records: dict[str, byte
 
 async def revoke_members(call: Call, caller: Member) -> None:
     async with read_change(call, list[MemberName], MAX_MEMBER_LIST_SIZE) as names:
-        await _revoke_names(call, caller, names)
+        await apply_request_once(call, partial(_revoke_names, call, caller, names))
 
 
 async def _revoke_names(call: Call, caller: Member, names: list[str]) -> None:
@@ -114,13 +114,10 @@ async def _revoke_names(call: Call, caller: Member, names: list[str]) -> None:
         ):
             return
 
-    async def revoke_caller_last() -> None:
-        """A request that a revoked key has signed authorizes no further transaction."""
-        if caller.name in names and await call.context.ledger.get_request_hash() is not None:
-            await call.context.membership.revoke_members([name for name in names if name != caller.name])
-        await call.context.membership.revoke_members(names)
-
-    await apply_request_once(call, revoke_caller_last)
+    # The caller is last: a request that a revoked key has signed authorizes no further transaction.
+    if caller.name in names and await call.context.ledger.get_request_hash() is not None:
+        await call.context.membership.revoke_members([name for name in names if name != caller.name])
+    await call.context.membership.revoke_members(names)
 
 
 async def reinstate_members(call: Call, caller: Member) -> None:
