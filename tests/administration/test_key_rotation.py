@@ -261,10 +261,12 @@ async def test_old_copy_of_a_node_undoes_no_revocation(pool: KeyPool, tmp_path: 
     path = pool.directory / "node-0"
     await pool.cluster.stop_node(0)
     shutil.copytree(path, tmp_path / "snapshot")
-    pool.cluster.start()
-    await pool.cluster.wait_until_ready()
+    for _ in range(2):  # The site's epoch is then later than the copy's next one, so the node must verify its report.
+        await pool.cluster.stop()
+        pool.cluster.start()
+        await pool.wait_for_recovery()
     await pool.run_command("rotate-node-key")
-    await pool.wait_for_recovery()
+    await pool.wait_for_finality()
     await pool.fetch_signer(0)
     await pool.cluster.stop()
     shutil.rmtree(path)

@@ -28,7 +28,7 @@ from coframe.node.recovery.start import begin_recovery
 from coframe.node.settings import build_address
 from coframe.node.state.ledger import KEY_WITHDRAWAL_PREFIX, RESULT_PREFIX, Ledger, RoundCarryover, RoundState
 from coframe.node.state.membership import Membership
-from coframe.node.state.node_set import fetch_node_set, request_node_set
+from coframe.node.state.node_set import HELD_NODE_REQUEST_KEY, fetch_node_set, request_node_set
 from coframe.node.state.reader_records import list_reader_changes
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason
@@ -253,8 +253,10 @@ async def test_logged_removal_yields_to_a_restore_and_to_a_request_during_the_re
     await begin_recovery(old_store)
     if is_restore:
         await old_store.transact({}, build_restore_records(await read_segment(ledger), 0))
-    else:
-        await request_node_set(Ledger(old_store).log, node_set, node_set.request_target(NODES))
+    else:  # Release 0.5.0 took such a request.
+        with pytest.raises(RecoveringError):
+            await request_node_set(Ledger(old_store).log, node_set, node_set.request_target(NODES))
+        await old_store.transact({}, {HELD_NODE_REQUEST_KEY: encode_message(node_set.request_target(NODES))})
         await adopt_segment(old_store, Ledger(old_store).log, await read_segment(ledger))
     for _ in range(2):  # The second recovery has only the log that the first one wrote.
         await resume_pool(old_store)

@@ -30,7 +30,7 @@ from coframe.node.recovery.promises import PromiseCounter
 from coframe.node.recovery.replies import WitnessReply
 from coframe.node.recovery.status import describe_recovery
 from coframe.node.state.enrollments import Enrollments
-from coframe.node.state.ledger import MEMBER_KEY_PREFIX, MEMBER_PREFIX, SETTINGS_KEY
+from coframe.node.state.ledger import MEMBER_KEY_PREFIX, MEMBER_PREFIX, SETTINGS_KEY, STATE_KEY, RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason
@@ -261,11 +261,12 @@ def encode_members(*members):
 def test_held_changes_apply_to_the_adopted_records(changes, last_round, expected):
     administrators = Member("first", Role.ADMINISTRATOR, A), Member("second", Role.ADMINISTRATOR, B)
     records = encode_members(*administrators, Member("site", public_key=C))
+    records[STATE_KEY] = encode_message(RoundState("ended", GENESIS))
     records = apply_held_changes(
         records | {SETTINGS_KEY: encode_message(PoolSettings(GENESIS.config, last_round))}, changes
     )
     settings = decode_message(records.pop(SETTINGS_KEY), PoolSettings)
-    members = [decode_message(value, Member) for value in records.values()]
+    members = [decode_message(value, Member) for key, value in records.items() if key.startswith(MEMBER_PREFIX)]
     assert ([member.name for member in members if member.is_revoked], settings.last_round) == expected
 
 

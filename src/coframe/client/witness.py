@@ -35,6 +35,7 @@ from coframe.protocol.pool_log import (
     list_new_discontinuities,
 )
 from coframe.protocol.signatures import Signed
+from coframe.protocol.trust import TRUST_PATH
 
 MIN_POLL_INTERVAL_S = 0.1  # Between two requests that bring nothing new.
 RETRY_TIMEOUT_S = 5.0
@@ -189,9 +190,14 @@ class Witness:
         try:
             return await send_request()
         except RefusalError as error:
-            if error.reason != Reason.UNAUTHENTICATED or report.head is None:
+            if error.reason is Reason.INVALID_SIGNATURE and (chain := self._pool.trust_root.chain) is not None:
+                # A pool that was rolled back learns the nodes' later keys from it. A refusal names no trust version.
+                with suppress(RefusalError):
+                    await self._pool.request("PUT", TRUST_PATH, object, chain)
+            elif error.reason is Reason.UNAUTHENTICATED and report.head is not None:
+                await self._upload_log()  # It learns the witness's key from this.
+            else:
                 raise
-        await self._upload_log()  # A pool that was rolled back learns the witness's key from it.
         return await send_request()
 
     async def _upload_log(self) -> None:
