@@ -26,11 +26,21 @@ from coframe.protocol.key_changes import (
     build_first_chain,
     build_first_root,
     build_next_chain,
+    is_forked_chain,
+    merge_chains,
 )
 from coframe.protocol.key_offers import is_offer_authentic
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
-from coframe.protocol.trust import MAX_CHAIN_SIZE, MAX_ROOT_COUNT, TRUST_PATH, Checkpoint, RootStatement, TrustChain
+from coframe.protocol.trust import (
+    MAX_CHAIN_SIZE,
+    MAX_ROOT_COUNT,
+    TRUST_PATH,
+    Checkpoint,
+    RootStatement,
+    TrustChain,
+    TrustRoot,
+)
 
 OFFER_TIMEOUT_S = 15.0
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -96,7 +106,7 @@ async def _fetch_checkpoint(client: PoolClient) -> Checkpoint:
 
 
 class RootSession:
-    """``chain`` is the pool's, and the root key's file has it too."""
+    """``chain`` is the pool's. The root key's file has it too, or a later one of a restored copy of the pool."""
 
     def __init__(self, client: PoolClient, file: RootKeyFile, status: KeyStatus, chain: TrustChain) -> None:
         self._client, self._file = client, file
@@ -110,8 +120,24 @@ class RootSession:
             for index, offer in self.status.offers.items()
             if index >= self.status.node_count or change.node_keys.get(index, offer.keys) is None
         }
-        change = replace(change, revoked_offers=revoked_offers, is_recovering=self.status.is_recovering)
-        chain = build_next_chain(self.chain, self.root_keys, change, next_keys)
+        change = replace(
+            change,
+            revoked_offers=revoked_offers,
+            is_recovering=self.status.is_recovering,
+            min_number=(self._file.record.chain or self.chain).key_set.message.number + 1,
+        )
+        return await self._send_chain(build_next_chain(self.chain, self.root_keys, change, next_keys), next_keys)
+
+    async def merge_member_chains(self) -> None:
+        """Continue each key set that a member holds, and that the root key's file lacked when it signed ``chain``."""
+        for other in sorted(self.status.member_chains, key=lambda item: item.trust_version):
+            if other.root == self.chain.root:
+                TrustRoot.from_confirmed_chain(self.chain.pool_id, other)
+                if is_forked_chain(self.chain, other, self.root_keys):
+                    await self._send_chain(merge_chains(self.chain, other, self.root_keys))
+                    self.status = await fetch_key_status(self._client)
+
+    async def _send_chain(self, chain: TrustChain, next_keys: PrivateKeys | None = None) -> TrustChain:
         _check_chain_limits(chain)
         seeds = (self.root_keys.seed, next_keys.seed) if next_keys else (self.root_keys.seed,)
         self._file.save_record(RootKeyRecord(seeds, chain))
@@ -122,7 +148,8 @@ class RootSession:
     def confirm_chain(self, chain: TrustChain) -> None:
         """Record that the pool has ``chain``, and delete any other root key."""
         self.chain, self.root_keys = chain, self._file.find_keys(chain)
-        self._file.save_record(RootKeyRecord((self.root_keys.seed,), chain))
+        if (stored := self._file.record.chain) is None or stored.trust_version <= chain.trust_version:
+            self._file.save_record(RootKeyRecord((self.root_keys.seed,), chain))
         self._client.credentials.trust_store.adopt_chain(chain)
 
     async def sign_checkpoint(self) -> None:
@@ -160,6 +187,19 @@ class RootSession:
             raise CoframeError(f"the pool has no nodes {unknown}; its indices are 0 to {self.status.node_count - 1}")
 
 
+def _is_chain_of_other_nodes(chain: TrustChain, status: KeyStatus) -> bool:
+    """Return whether ``chain`` certifies a key that no node of a serving pool has, as that of a trial restore does.
+
+    A recovering pool's disks may be older than ``chain``.
+    """
+    if status.is_recovering or status.chain is None:
+        return False
+    known_keys = {node.keys for node in status.chain.key_set.message.nodes} | {
+        offer.keys for offer in status.pending_offers
+    }
+    return any(node.keys and node.keys not in known_keys for node in chain.key_set.message.nodes)
+
+
 @asynccontextmanager
 async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIterator[RootSession]:
     """First sends the newest chain that the pool lacks: that of an interrupted command, or one lost in a rollback."""
@@ -169,6 +209,8 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
         if stored is not None and stored.origin is None and client.trust_root.fingerprint is None:
             confirm_root(client.credentials, stored, stored.list_fingerprints()[0])
         status = await fetch_key_status(client)
+        if stored is not None and _is_chain_of_other_nodes(stored, status):
+            stored = None
         candidates = filter(None, (status.chain, client.trust_root.chain, stored))
         if (chain := max(candidates, key=lambda item: item.trust_version, default=None)) is None:
             raise CoframeError("the pool has no root key yet; run `coframe pool upgrade`")
@@ -177,6 +219,7 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
             await client.request("PUT", TRUST_PATH, object, chain)
             session.status = await fetch_key_status(client)
         session.confirm_chain(chain)
+        await session.merge_member_chains()
         yield session
         await session.sign_checkpoint()
 

@@ -1,12 +1,9 @@
 """New TLS certificates for the nodes, and new authorities."""
 
 from collections.abc import Iterator
-from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 
-from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
 from coframe.admin.key_changes import open_root_session
@@ -18,7 +15,7 @@ from coframe.admin.pool_directory import (
     issue_api_certificate,
     issue_node_certificates,
     list_node_directories,
-    load_authorities,
+    load_current_authorities,
 )
 from coframe.client.transport import PoolClient
 from coframe.node.node_directory import NodeDirectory
@@ -51,19 +48,10 @@ def _list_certified_nodes(pool_directory: Path) -> Iterator[tuple[NodeDirectory,
         yield directory, settings, [address.host for address in old_addresses]
 
 
-def _is_successor(authority: KeyPair, previous_certificate: str) -> bool:
-    """Return whether ``authority`` is that of an interrupted rotation from ``previous_certificate``."""
-    with suppress(IndexError, ValueError, InvalidSignature):
-        previous = x509.load_pem_x509_certificate(previous_certificate.encode())
-        authority.cross_certificates[0].verify_directly_issued_by(previous)
-        return True
-    return False
-
-
 def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None) -> None:
     """Give every node in ``pool_directory`` new key pairs, after ``step``. Repeating a step is harmless."""
     list_node_directories(pool_directory)  # It raises for a directory that is no pool's.
-    authorities = load_authorities(pool_directory)
+    authorities = load_current_authorities(pool_directory)
     next_path = pool_directory / AUTHORITY_DIRECTORY_NAME / "node-next.pem"
     if step is AuthorityStep.TRUST and not next_path.exists():
         write_file_atomically(next_path, create_node_authority().encode_pem(), PRIVATE_FILE_MODE)
@@ -103,14 +91,9 @@ async def rotate_api_authority(client: PoolClient, pool_directory: Path, root_ke
         raise CoframeError("the pool runs without TLS, so it has no API authority")
     async with open_root_session(client, root_key_path) as session:
         # Stored first, so every certificate that a node may have is of an authority on the stored one's chain.
-        authorities = load_authorities(pool_directory)
+        authorities = load_current_authorities(pool_directory, session.chain, root_key_path)
         if session.chain.key_set.message.api_authority == authorities.api.encode_certificate().decode():
             authorities = authorities._replace(api=create_successor(authorities.api))
-        elif not _is_successor(authorities.api, session.chain.key_set.message.api_authority or ""):
-            raise CoframeError(
-                f"{pool_directory / AUTHORITY_DIRECTORY_NAME} lacks the pool's API authority; use the pool directory "
-                "in which `coframe pool rotate-api-authority` last ran"
-            )
         authorities.save(pool_directory)
         key_pairs = {}
         for directory, settings, other_hosts in _list_certified_nodes(pool_directory):
@@ -118,4 +101,9 @@ async def rotate_api_authority(client: PoolClient, pool_directory: Path, root_ke
             write_file_atomically(directory.api_key_pair_path, key_pair, PRIVATE_FILE_MODE)
             key_pairs[str(settings.node_index)] = key_pair.decode()
         certificate = authorities.api.encode_certificate().decode()
-        return await session.apply_change(KeySetChange(api_authority=certificate, api_key_pairs=key_pairs))
+        change = KeySetChange(
+            api_authority=certificate,
+            api_key_pairs=key_pairs,
+            api_authority_key_pair=authorities.api.encode_pem().decode(),
+        )
+        return await session.apply_change(change)

@@ -1,6 +1,7 @@
 """Keeps the key set in step with the nodes that are added, removed, replaced or reinstalled."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -59,6 +60,10 @@ async def update_node_certificates(
     The root key is read only if the key set changes.
     """
     status = await fetch_key_status(client)
+    if status.member_chains:  # A session merges forked ones. Most are ancestors, so a missing root key is no error.
+        with suppress(CoframeError):
+            async with open_root_session(client, root_key_path) as session:
+                status = session.status
     if _plan_change(status, regions or {}) is None and not (status.chain and needs_checkpoint(status.chain)):
         return
     async with open_root_session(client, root_key_path) as session:

@@ -12,7 +12,7 @@ from coframe.admin.pool_directory import (
     check_empty_directory,
     issue_node_certificates,
     list_node_directories,
-    load_authorities,
+    load_current_authorities,
     write_node_directory,
 )
 from coframe.admin.ports import allocate_loopback_address, is_local
@@ -76,7 +76,7 @@ def _write_node(
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     settings = replace(options, node_index=node_index, nodes=node_set.nodes if keeps_address else node_set.target)
     record, secrets = first_node.load_pool_record(), first_node.load_secrets()
-    write_node_directory(output, settings, record, secrets, load_authorities(pool_directory), node_set)
+    write_node_directory(output, settings, record, secrets, load_current_authorities(pool_directory), node_set)
     # During a rotation, the nodes trust two authorities.
     write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
 
@@ -91,7 +91,7 @@ def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
         trust_root.chain.has_directory_id(directory_id) if trust_root.chain else directory_id == trust_root.pool_id
     ):
         raise CoframeError(f"the credentials are of pool {trust_root.pool_id}, but {pool_directory} is of another pool")
-    load_authorities(pool_directory)
+    load_current_authorities(pool_directory)
 
 
 async def _request_target(
@@ -282,6 +282,6 @@ async def move_node(
         settings = read_settings_file(output_directory)
         save_settings(copy.path, settings)
         current_hosts = [node.host for node in node_set.nodes[node_index : node_index + 1]]
-        issue_node_certificates(copy, settings, load_authorities(pool_directory), current_hosts)
+        issue_node_certificates(copy, settings, load_current_authorities(pool_directory), current_hosts)
     _finish_replacement(output_directory)
     return node_set

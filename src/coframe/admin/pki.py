@@ -6,12 +6,14 @@ certificate under it.
 
 import ipaddress
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -35,7 +37,11 @@ class KeyPair:
 
     @classmethod
     def read_file(cls, path: Path) -> Self:
-        data = path.read_bytes()
+        return cls.decode_pem(path.read_bytes(), path)
+
+    @classmethod
+    def decode_pem(cls, data: bytes, path: Path) -> Self:
+        """``path`` names the origin of ``data`` in an error."""
         try:
             certificate, *cross_certificates = x509.load_pem_x509_certificates(data)
             private_key = serialization.load_pem_private_key(data, None)
@@ -119,6 +125,16 @@ def create_successor(authority: KeyPair) -> KeyPair:
     )
     cross_certificates = builder.sign(authority.private_key, hashes.SHA256()), *authority.cross_certificates
     return KeyPair(successor.certificate, successor.private_key, cross_certificates[:MAX_CROSS_CERTIFICATE_COUNT])
+
+
+def is_current_authority(authority: KeyPair, certificate: str) -> bool:
+    """Return whether ``authority`` has the key of ``certificate``, or is that of an interrupted rotation from it."""
+    with suppress(IndexError, ValueError, InvalidSignature):
+        expected = x509.load_pem_x509_certificate(certificate.encode())
+        if expected.public_key() != authority.certificate.public_key():
+            authority.cross_certificates[0].verify_directly_issued_by(expected)
+        return True
+    return False
 
 
 def backdate_authority(authority: KeyPair) -> KeyPair:

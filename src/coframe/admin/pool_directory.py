@@ -8,11 +8,11 @@ from typing import Any, NamedTuple
 import msgspec
 
 from coframe.admin.founding import ADMINISTRATOR_NAME, create_chain, save_pool_id, sign_founding
-from coframe.admin.pki import KeyPair, create_authority, issue_certificate
+from coframe.admin.pki import KeyPair, create_authority, is_current_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
-from coframe.admin.root_key import check_regions, create_root_key, get_root_key_path
+from coframe.admin.root_key import check_regions, create_root_key, get_root_key_path, read_root_key
 from coframe.aggregation.definition import PoolDefinition
-from coframe.client.credentials import Credentials, load_credentials, save_credentials
+from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_credentials
 from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
 from coframe.node.ownership import build_owner, write_owner
@@ -34,6 +34,7 @@ from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
 from coframe.protocol.signatures import SigningKey
+from coframe.protocol.trust import TrustChain
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
@@ -61,6 +62,30 @@ def create_node_authority() -> KeyPair:
 def load_authorities(pool_directory: Path) -> Authorities:
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
     return Authorities(*(KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem")))
+
+
+def load_current_authorities(
+    pool_directory: Path, chain: TrustChain | None = None, root_key_path: Path | None = None
+) -> Authorities:
+    """Return the authorities with the API authority of ``chain``, which by default is that of ``admin/``.
+
+    A copy of the pool directory can precede a rotation. The key set then has the authority, sealed for the root key.
+    """
+    authorities, admin_directory = load_authorities(pool_directory), pool_directory / ADMIN_DIRECTORY_NAME
+    if chain is None and (admin_directory / CREDENTIALS_FILE_NAME).exists():
+        chain = load_credentials(admin_directory).trust_root.chain
+    if chain is None or (certificate := (key_set := chain.key_set.message).api_authority) is None:
+        return authorities
+    if is_current_authority(authorities.api, certificate):
+        return authorities
+    root_key = read_root_key(root_key_path or get_root_key_path(admin_directory))
+    if root_key and (pem := root_key.find_keys(chain).unseal_secrets(key_set.sealed_secrets).api_authority):
+        return authorities._replace(api=KeyPair.decode_pem(pem.encode(), root_key.path))
+    raise CoframeError(
+        f"{pool_directory / AUTHORITY_DIRECTORY_NAME} lacks the pool's API authority, that of key set "
+        f"{key_set.number}, so nothing was changed; copy api.pem from the pool directory in which "
+        f"`coframe pool rotate-api-authority` last ran{'' if root_key else ', or provide the root key'}"
+    )
 
 
 def list_node_directories(pool_directory: Path) -> list[NodeDirectory]:

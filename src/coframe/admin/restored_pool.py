@@ -19,7 +19,7 @@ from coframe.admin.pool_directory import (
     check_empty_directory,
     claim_blob_directory,
     create_node_authority,
-    load_authorities,
+    load_current_authorities,
     read_target_settings,
     write_node_directory,
 )
@@ -200,17 +200,21 @@ def restore_pool(
     allows_unsigned: bool = False,
     *,
     node_count: int | None = None,
+    root_key_path: Path | None = None,
 ) -> BlobPlacement:
     """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``.
 
     A first start needs every node, so ``node_count`` can omit those of the last growth, which may never have run.
+    A root key at ``root_key_path`` is only read, and is not copied to the output.
     """
     incomplete_paths = _list_incomplete_output(output_directory, pool_directory, backup.manifest.history.pool)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
     admin_directory = pool_directory / ADMIN_DIRECTORY_NAME
     credentials = _load_pool_credentials(backup, admin_directory)
-    root_key = read_root_key(get_root_key_path(admin_directory))
+    if root_key_path is not None and not root_key_path.is_file():
+        raise CoframeError(f"the root key {root_key_path} is missing; correct or omit --root-key")
+    root_key = read_root_key(root_key_path or get_root_key_path(admin_directory))
     trust_root = _choose_trust_root(backup, credentials, root_key)
     backup.manifest.verify_signature(trust_root)
     if backup.manifest.signature is UNSET and not allows_unsigned:
@@ -224,9 +228,15 @@ def restore_pool(
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
     log, enrollment = _choose_log(backup, stored_log, trust_root), _sign_enrollment(administrator, root_key, trust_root)
+    if enrollment is UNSET and administrator not in backup.manifest.members and trust_root.region_threshold > 1:
+        placement.warnings.append(
+            "the pool's current root key has not signed the new administrator's key, so no round opens until "
+            "`coframe pool adopt`; to avoid that, restore with --root-key"
+        )
     initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
-    authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
+    authorities = load_current_authorities(pool_directory, trust_root.chain, root_key_path)
+    authorities = authorities._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
 
     _start_output(output_directory, incomplete_paths, pool)
@@ -242,7 +252,7 @@ def restore_pool(
     if trust_root.chain is not None:
         restored = load_credentials(output_directory / ADMIN_DIRECTORY_NAME)
         confirm_root(restored, trust_root.chain, trust_root.chain.list_fingerprints()[-1])
-    if root_key is not None:
+    if root_key is not None and root_key_path is None:
         write_record(get_root_key_path(output_directory / ADMIN_DIRECTORY_NAME), root_key.record)
     LogFile(output_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
     for directory, settings in zip(directories, all_settings, strict=True):

@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, structs
 
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.key_offers import KeyOffer
@@ -40,6 +40,9 @@ class KeyStatus(Message, frozen=True):
     pending_offers: tuple[KeyOffer, ...]  # Those that no key set has certified or revoked.
     node_count: Count  # That the administrator has last requested.
     is_recovering: bool = False
+    member_chains: tuple[
+        TrustChain, ...
+    ] = ()  # Those that members have sent to a pool that its sites have yet to confirm.
 
     @property
     def offers(self) -> dict[int, KeyOffer]:
@@ -68,9 +71,11 @@ class KeySetChange:
     node_count: int | None = None  # The nodes from this index on are removed.
     api_authority: str | None = None
     api_key_pairs: Mapping[str, str] | None = None
+    api_authority_key_pair: str | None = None
     checkpoint: Checkpoint | UnsetType = UNSET
     is_recovering: bool = False
     anchor_hash: str | None = None
+    min_number: int = 0  # Of the key set. The root has signed lower ones for another copy of the pool.
 
 
 def get_default_region(node_index: int) -> str:
@@ -111,7 +116,7 @@ def _sign_key_set(
     change: KeySetChange,
 ) -> Signed[KeySet]:
     """Every key set adds a data key, so no key that it revokes can read what the nodes encrypt afterward."""
-    previous_nodes, number = (previous.nodes, previous.number + 1) if previous else ((), 1)
+    previous_nodes, number = (previous.nodes, max(previous.number + 1, change.min_number)) if previous else ((), 1)
     nodes = _change_nodes(previous_nodes, change)
     node_keys = [node.keys for node in nodes if node.keys]
     revoked = {
@@ -126,6 +131,8 @@ def _sign_key_set(
     content = KeySetSecrets(
         (*previous_secrets.data_keys, secrets.token_hex(32)),
         previous_secrets.api_key_pairs if change.api_key_pairs is None else dict(change.api_key_pairs),
+        change.api_authority_key_pair or previous_secrets.api_authority,
+        previous_secrets.forked_data_keys,
     )
     sealed_secrets = {keys.signing_key: keys.seal_secrets(content) for keys in root.keys} | {
         node.keys.signing_key: node.keys.seal_secrets(content.select_node(index))
@@ -172,3 +179,41 @@ def build_next_chain(
         roots, root_keys = (*roots, build_next_root(chain, root_keys, next_root_keys)), next_root_keys
     key_set = _sign_key_set(chain.pool_id, roots[-1].message, root_keys, previous, previous_secrets, change)
     return TrustChain(chain.origin, roots, key_set)
+
+
+def is_forked_chain(chain: TrustChain, other: TrustChain, root_keys: PrivateKeys) -> bool:
+    """Return whether ``chain`` neither descends from nor has merged ``other``, which has the same root.
+
+    Each key set adds a random data key, and keeps those of its ancestors.
+    """
+    known, compared = (root_keys.unseal_secrets(item.key_set.message.sealed_secrets) for item in (chain, other))
+    return compared.data_keys[-1] not in known.data_key_versions
+
+
+def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) -> TrustChain:
+    """Return a successor of both for a recovering pool: it has the nodes of ``chain``, and reads the logs of either."""
+    own, other = chain.key_set.message, forked.key_set.message
+    own_secrets, other_secrets = (root_keys.unseal_secrets(item.sealed_secrets) for item in (own, other))
+    data_keys = (*other_secrets.data_keys, *own_secrets.data_keys[len(other_secrets.data_keys) :])
+    versions = own_secrets.data_key_versions | other_secrets.data_key_versions
+    forked_keys = {secret: version for secret, version in versions.items() if secret not in data_keys}
+    earlier_keys = [key for key in own.recovery_keys if key not in other.revoked_keys]
+    previous = structs.replace(
+        other,
+        revoked_keys=own.revoked_keys | other.revoked_keys,
+        api_authority=own.api_authority,
+        recovery_keys=tuple(dict.fromkeys([*other.recovery_keys, *earlier_keys])),
+    )
+    change = KeySetChange(
+        {
+            index: None if node.keys and node.keys.signing_key in other.revoked_keys else node.keys
+            for index, node in enumerate(own.nodes)
+        },
+        {index: node.region for index, node in enumerate(own.nodes)},
+        node_count=len(own.nodes),
+        is_recovering=True,
+        min_number=own.number + 1,
+    )
+    merged_secrets = structs.replace(own_secrets, data_keys=data_keys, forked_data_keys=forked_keys or UNSET)
+    key_set = _sign_key_set(chain.pool_id, chain.root, root_keys, previous, merged_secrets, change)
+    return TrustChain(chain.origin, chain.roots, key_set)

@@ -6,9 +6,11 @@ from typing import Self
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.data_keys import DataKey
-from coframe.protocol.encoding import Digest, Message, decode_message, derive_bytes, encode_message
+from coframe.protocol.encoding import Digest, Message, PositiveCount, decode_message, derive_bytes, encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.signatures import SigningKey
 
@@ -19,13 +21,26 @@ _INFO = b"coframe v1 key set secrets"
 class KeySetSecrets(Message, frozen=True):
     data_keys: tuple[Digest, ...]  # From version 1 to the newest.
     api_key_pairs: dict[str, str]  # PEM, by decimal node index, from the last rotation of the API authority.
+    api_authority: str | UnsetType = UNSET  # PEM with the private key, from that rotation. Only the root gets it.
+    # The versions of the data keys that an outdated copy of the root key's file has generated beside ``data_keys``.
+    forked_data_keys: dict[Digest, PositiveCount] | UnsetType = UNSET
+
+    @property
+    def data_key_versions(self) -> dict[str, int]:
+        return (self.forked_data_keys or {}) | {secret: version for version, secret in enumerate(self.data_keys, 1)}
 
     def list_data_keys(self) -> list[DataKey]:
-        return [DataKey(version, bytes.fromhex(secret)) for version, secret in enumerate(self.data_keys, 1)]
+        def list_forked_secrets(version: int) -> tuple[bytes, ...]:
+            return tuple(bytes.fromhex(key) for key, item in (self.forked_data_keys or {}).items() if item == version)
+
+        return [
+            DataKey(version, bytes.fromhex(secret), list_forked_secrets(version))
+            for version, secret in enumerate(self.data_keys, 1)
+        ]
 
     def select_node(self, node_index: int) -> "KeySetSecrets":
         key_pairs = {index: key_pair for index, key_pair in self.api_key_pairs.items() if index == str(node_index)}
-        return KeySetSecrets(self.data_keys, key_pairs)
+        return replace(self, api_key_pairs=key_pairs, api_authority=UNSET)
 
     def __repr__(self) -> str:
         return "KeySetSecrets(<redacted>)"

@@ -32,12 +32,23 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
 
 
 def restore_backup(
-    backup_directory: Path, pool_directory: Path, output_directory: Path, allow_unsigned: bool, node_count: int | None
+    backup_directory: Path,
+    pool_directory: Path,
+    output_directory: Path,
+    allow_unsigned: bool,
+    node_count: int | None,
+    root_key_path: Path | None = None,
 ) -> None:
     backup = Backup(backup_directory)
     with show_progress("Copying blobs") as on_progress:
         placement = restore_pool(
-            backup, pool_directory, output_directory, on_progress, allow_unsigned, node_count=node_count
+            backup,
+            pool_directory,
+            output_directory,
+            on_progress,
+            allow_unsigned,
+            node_count=node_count,
+            root_key_path=root_key_path,
         )
     if backup.manifest.signature is UNSET:
         click.echo("warning: the backup has no signature; check `pool members` before `pool resume`", err=True)

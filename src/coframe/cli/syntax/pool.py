@@ -47,7 +47,7 @@ _ROOT_KEY_OPTION = Option(
     type=FILE,
     envvar=ROOT_KEY_VARIABLE,
     show_envvar=True,
-    help="The pool's root key, which the command updates. By default, root-key.json beside the credentials.",
+    help="The pool's root key, which each key change updates. By default, root-key.json beside the credentials.",
 )
 _REGION_OPTION = Option(
     ["--region", "regions"],
@@ -168,6 +168,7 @@ _SETUP_COMMANDS = (
         _OUTPUT_DIRECTORY_OPTION,
         Option(["--allow-unsigned"], is_flag=True, help="Accept a backup from before the pool began to sign them."),
         Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The node count before an unfinished `add-node`."),
+        _ROOT_KEY_OPTION,
     ),
     LazyCommand(
         "reconcile",

@@ -10,6 +10,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.delta_reads import DeltaReads
 from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.keys.member_chains import MemberChains
 from coframe.node.rate_limits import (
     DownloadQueue,
     MemberLimits,
@@ -64,6 +65,10 @@ class ApiContext:
     @cached_property
     def delta_reads(self) -> DeltaReads:
         return DeltaReads(self.runtime.metadata, self.ledger, self.records, self.membership)
+
+    @cached_property
+    def member_chains(self) -> MemberChains:
+        return MemberChains(self.runtime.metadata, self.runtime.keys)
 
     @cached_property
     def releases(self) -> ReleaseRecorder:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
+from coframe.node.api.log_routes import may_lack_log
 from coframe.node.http_buffers import build_reply
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
@@ -33,6 +34,8 @@ async def put_chain(call: Call, member: Member | None) -> None:
     except UnconfirmedRootError as error:
         message = "only an administrator can give the pool its first chain, with `coframe pool upgrade` or `reconcile`"
         raise RefusalError(Reason.CONFLICT, message) from error
+    if may_lack_log(call.context.ledger.log.state):
+        await call.context.member_chains.record_chain(chain, call.public_key)
     if runtime.keys.trust_root.chain != chain:
         message = (
             f"the pool's chain has the root and key set numbers {runtime.keys.trust_root.trust_version}, and this one "
@@ -60,7 +63,9 @@ async def get_key_status(call: Call, _: Member | None) -> KeyStatus:
     await runtime.key_store.refresh_keys()
     node_set = await fetch_node_set(runtime.metadata)
     status = await runtime.key_store.read_status(len(node_set.target) if node_set else runtime.settings.node_count)
-    return replace(status, is_recovering=not (await call.context.ledger.log.refresh()).is_serving)
+    state = await call.context.ledger.log.refresh()
+    chains = await call.context.member_chains.list_chains() if may_lack_log(state) else ()
+    return replace(status, is_recovering=not state.is_serving, member_chains=chains)
 
 
 async def request_keys(call: Call, _: Member) -> None:

@@ -12,7 +12,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
 from coframe.node.api.context import ApiContext
-from coframe.node.http_buffers import send_buffer
+from coframe.node.http_buffers import build_reply, send_buffer
 from coframe.node.keys.history_checker import build_log_head
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
@@ -183,12 +183,30 @@ async def _encode_update(context: ApiContext, report: WitnessReport, state: LogS
     return await context.log_updates.get_result((state.sequence, len(entries), is_log_requested, signer), encode_update)
 
 
+def _request_chain(call: Call, report: WitnessReport) -> LogUpdate | None:
+    """A witness that has promised the nodes' epoch has their chain already."""
+    state = call.context.ledger.log.state
+    if report.promise is not None and report.promise.message.epoch == state.mode.epoch:
+        return None
+    return call.context.member_chains.build_chain_request(state, call.public_key)
+
+
+async def synchronize_unenrolled_log(call: Call) -> LogUpdate:
+    """A site that joined after the backup may be the only holder of the chain that verifies its log."""
+    may_have_forked = call.context.member_chains.may_have_forked(call.context.ledger.log.state)
+    if may_have_forked and (request := _request_chain(call, await call.read_message(WitnessReport, MAX_REPORT_SIZE))):
+        return request
+    raise RefusalError(Reason.UNAUTHENTICATED, f"key {call.public_key} is not enrolled, or was revoked or replaced")
+
+
 async def synchronize_log(call: Call, member: Member) -> web.StreamResponse:
     context, log = call.context, call.context.ledger.log
     await require_witness(call, member)
     report = await call.read_message(WitnessReport, MAX_REPORT_SIZE)
     if call.get_count("wait_ms", 0) == 0:
         await log.refresh()
+    if (request := _request_chain(call, report)) is not None:
+        return build_reply(request)
     state = await _check_report(context, report)
 
     def is_reply_obsolete() -> bool:
@@ -222,4 +240,14 @@ async def follow_log(context: ApiContext) -> None:
     await run_until_first(context.ledger.log.run(), forward_lost_contact())
 
 
-ROUTES = [Route("POST", LOG_SYNC_PATH, ANY_ROLE, synchronize_log, ANY_STATE, admits_revoked=True)]
+ROUTES = [
+    Route(
+        "POST",
+        LOG_SYNC_PATH,
+        ANY_ROLE,
+        synchronize_log,
+        ANY_STATE,
+        admits_revoked=True,
+        unenrolled_handler=synchronize_unenrolled_log,
+    )
+]

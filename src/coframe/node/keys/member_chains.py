@@ -1,0 +1,51 @@
+"""Collects the members' trust chains after a restore, before a member replaces its chain by the restored nodes'.
+
+An outdated root key file signs a key set beside the one that the members hold. Only they then have the data key that
+encrypts their logs, and the node keys that signed them. The holder of the root key merges the two.
+"""
+
+from msgspec.structs import replace
+
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState
+from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.protocol.pool_log import EpochClaim, LogUpdate
+from coframe.protocol.trust import TrustChain, TrustRoot
+from coframe.storage.metadata import MetadataStore
+
+MEMBER_CHAIN_PREFIX = RECOVERY_PREFIX + "chains/"  # By the key set's hash.
+CHAIN_REQUEST_VERSION = (0, 1)  # A client with any chain sends it. A client without one fetches the node's.
+MAX_SENDER_COUNT = 1 << 15
+
+
+class MemberChains:
+    def __init__(self, metadata: MetadataStore, keys: NodeKeys) -> None:
+        self._metadata, self._keys = metadata, keys
+        self._sender_keys: dict[str, None] = {}  # Oldest first. A sender that is forgotten is asked again.
+
+    def may_have_forked(self, state: LogState) -> bool:
+        """Return whether the nodes' keys were certified in a recovery, and no site may have confirmed them."""
+        chain, is_unconfirmed = self._keys.trust_root.chain, not state.is_serving or state.mode.epoch.era == 0
+        return is_unconfirmed and chain is not None and bool(chain.key_set.message.recovery_keys)
+
+    def build_chain_request(self, state: LogState, public_key: str) -> LogUpdate | None:
+        """Return the reply that makes the witness with ``public_key`` send its chain, or None if it need not."""
+        if public_key in self._sender_keys or not self.may_have_forked(state):
+            return None
+        claim = self._keys.signer.sign_message(EpochClaim(self._keys.trust_root.pool_id, state.mode.epoch))
+        return LogUpdate(replace(claim, trust_version=CHAIN_REQUEST_VERSION), is_recovering=not state.is_serving)
+
+    async def record_chain(self, chain: TrustChain, public_key: str) -> None:
+        """Store ``chain`` if it is another key set of the pool's root. Raises ``RefusalError`` if that is invalid."""
+        trust_root = self._keys.trust_root
+        if trust_root.chain is not None and chain != trust_root.chain and chain.root == trust_root.chain.root:
+            TrustRoot.from_confirmed_chain(trust_root.pool_id, chain)
+            key = MEMBER_CHAIN_PREFIX + hash_message(chain.key_set.message)
+            await self._metadata.transact({key: None}, {key: encode_message(chain)})
+        self._sender_keys[public_key] = None
+        if len(self._sender_keys) > MAX_SENDER_COUNT:
+            del self._sender_keys[next(iter(self._sender_keys))]
+
+    async def list_chains(self) -> tuple[TrustChain, ...]:
+        values = (await self._metadata.get_prefix(MEMBER_CHAIN_PREFIX)).values()
+        return tuple(decode_message(value, TrustChain) for value in values)

@@ -1,0 +1,82 @@
+"""A restore or a key change with an outdated or shared copy of the root key's file or of the pool directory."""
+
+import asyncio
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.admin.pool_directory import load_authorities
+from coframe.admin.root_key import RootKeyFile
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_changes import KeySetChange, build_next_chain
+from coframe.protocol.sealing import PrivateKeys
+from tests.administration.test_key_rotation import KeyPool, list_node_keys
+from tests.support.commands import invoke_command
+
+
+@pytest.fixture
+async def pool(tmp_path: Path) -> AsyncIterator[KeyPool]:
+    """``backup`` and ``offline`` in ``tmp_path`` are from before the first round."""
+    async with KeyPool(tmp_path / "pool", 1, quorum=1, starts_witness=False) as pool:
+        await pool.start_nodes()
+        await pool.add_site("a")
+        await pool.run_command("backup", tmp_path / "backup")
+        shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data"))
+        yield pool
+
+
+def sign_trial_key_sets(root_key_path: Path, count: int) -> None:
+    """Update the file as the `reconcile` of ``count`` trial restores does."""
+    file = RootKeyFile(root_key_path)
+    for _ in range(count):
+        change = KeySetChange({0: PrivateKeys.generate().public_keys}, is_recovering=True)
+        chain = build_next_chain(file.record.chain, file.get_first_keys(), change)
+        file.save_record(replace(file.record, chain=chain))
+
+
+async def restore_offline_copy(pool: KeyPool, tmp_path: Path, *options: object) -> None:
+    await pool.cluster.stop()
+    arguments = tmp_path / "backup", tmp_path / "offline", "-o", tmp_path / "restored", *options
+    await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
+    pool.directory, pool.admin_directory = tmp_path / "restored", tmp_path / "restored/admin"
+    await pool.start_nodes()
+
+
+@pytest.mark.parametrize(
+    ("command", "trial_count"), [("rotate-data-key", 0), ("rotate-node-key", 0), ("rotate-node-key", 2)]
+)
+async def test_restore_with_an_outdated_file_resumes_at_the_head(pool, tmp_path, command, trial_count):
+    await pool.run_command(command)
+    await pool.run_round(1)
+    sign_trial_key_sets(tmp_path / "offline/admin/root-key.json", trial_count)
+    await restore_offline_copy(pool, tmp_path)
+    status = await pool.run_json_command("reconcile")
+    assert (status["head_revision"], status["weights_revision"]) == (1, 1)
+    assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_rotation_ignores_the_key_set_of_a_trial_restore(pool):
+    node_keys = list_node_keys(await pool.run_json_command("keys"))
+    sign_trial_key_sets(pool.root_key_path, 1)
+    summary = await pool.run_json_command("rotate-data-key")
+    assert (list_node_keys(summary), summary["key_set_number"]) == (node_keys, 3)
+    assert (await pool.run_round(1))[0].revision == 1
+
+
+async def test_restore_takes_a_rotated_api_authority_from_the_key_set(pool, tmp_path):
+    await pool.run_command("rotate-api-authority", pool.directory)
+    await pool.run_round(1)
+    await pool.run_command("backup", tmp_path / "backup")
+    expected = load_authorities(pool.directory).api.certificate
+    root_key_path = shutil.move(tmp_path / "offline/admin/root-key.json", tmp_path / "root-key.json")
+    with pytest.raises(CoframeError, match=r"lacks the pool's API authority.*or provide the root key"):
+        invoke_command("pool", "restore", tmp_path / "backup", tmp_path / "offline", "-o", tmp_path / "restored")
+    assert not (tmp_path / "restored").exists()
+    await restore_offline_copy(pool, tmp_path, "--root-key", root_key_path)
+    await pool.run_command("reconcile", "--root-key", root_key_path)
+    assert load_authorities(pool.directory).api.certificate == expected
+    assert not pool.root_key_path.exists()
+    assert (await pool.run_round(2))[0].revision == 2
