@@ -8,10 +8,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
+from coframe.admin.events import download_events, read_event_records
 from coframe.client.attempt import MAX_REPLY_BYTES
 from coframe.node.api.log_routes import select_entries
 from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.recovery import event_records
 from coframe.node.recovery.chain_plan import ChainPlanner
 from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.event_records import EVENT_PREFIX, PAGE_INDEX_COUNT, build_event_record, read_event_page
@@ -41,6 +44,7 @@ from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.witnesses import MissingPromises, format_witness_id
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.record_file import CorruptFileError, write_record
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 from tests.support.submissions import expect_refusal
@@ -310,6 +314,35 @@ async def test_pages_have_each_event_once_even_beyond_the_logs_head(store):
     while pages[-1].next_start is not None:
         pages.append(await read_event_page(store, pages[-1].next_start, 2 * PAGE_INDEX_COUNT))
     assert [events[0].round_number for page in pages for events in page.records.values()] == indices
+
+
+@pytest.mark.parametrize(("limit_name", "limit"), [("MAX_PAGE_RECORD_COUNT", 4), ("MAX_PAGE_BYTES", 700)])
+async def test_reads_within_one_log_entry_are_downloaded_in_bounded_pages(
+    store, monkeypatch, tmp_path, limit_name, limit
+):
+    monkeypatch.setattr(event_records, limit_name, limit)
+    for number, index in enumerate([1] * 21 + [PAGE_INDEX_COUNT]):
+        await store.transact({}, build_event_record(index, [Event(EventKind.DELTAS_READ, "", round_number=number)]))
+
+    async def read_page(_method, target, _reply_type):
+        query = URL(target).query
+        page = await read_event_page(store, int(query["start"]), PAGE_INDEX_COUNT, query.get("after"))
+        assert len(page.records) <= 5
+        return page
+
+    with (path := tmp_path / "events.json").open("w+b") as file:
+        await download_events(SimpleNamespace(request=read_page), file)
+        assert [key for key, _ in read_event_records(file, path)] == await store.list_keys(EVENT_PREFIX)
+        file.truncate(len(b"".join(path.read_bytes().splitlines(keepends=True)[:-1])))
+        with pytest.raises(CorruptFileError, match="ends before its last page"):
+            list(read_event_records(file, path))
+
+
+def test_event_file_of_release_0_5_0_is_read(tmp_path):
+    records = {"events/1": [Event(EventKind.DELTAS_READ, "")]}
+    write_record(path := tmp_path / "events.json", {"records": records})
+    with path.open("rb") as file:
+        assert dict(read_event_records(file, path)) == records
 
 
 async def test_restart_with_a_lost_entry_keeps_the_records_and_writes_a_snapshot(store, ledger):

@@ -2,14 +2,15 @@
 
 import asyncio
 import random
+import tempfile
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import IO, Any, Literal
 
-from msgspec import UNSET, Meta, UnsetType
+from msgspec import UNSET, UnsetType
 
-from coframe.admin.events import fetch_event_records
+from coframe.admin.events import download_events, read_event_records
 from coframe.client.absent_blobs import is_absent_from_majority
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import map_concurrently
@@ -47,7 +48,6 @@ from coframe.storage.files import (
     read_message_file,
     write_file_atomically,
 )
-from coframe.storage.record_file import read_record, write_record
 
 MANIFEST_NAME = "backup.json"
 EVENTS_NAME = "events.json"
@@ -94,10 +94,6 @@ class _ManifestFile(Message, frozen=True):
     manifest_hash: Digest
 
 
-class _EventFile(Message, frozen=True):
-    records: dict[Annotated[str, Meta(pattern="^events/")], list[Event]]
-
-
 class Backup:
     """A backup whose manifest and chain are intact. ``manifest`` replaces the one in ``directory``."""
 
@@ -129,8 +125,10 @@ class Backup:
 
     def read_events(self) -> dict[str, list[Event]]:
         """Return the events by metadata key. No signature covers them, and releases before 0.5.0 saved none."""
-        path = self.directory / EVENTS_NAME
-        return read_record(path, _EventFile).records if path.exists() else {}
+        if not (path := self.directory / EVENTS_NAME).exists():
+            return {}
+        with path.open("rb") as file:
+            return dict(read_event_records(file, path))
 
     def read_last_report(self) -> RoundReport | None:
         results = self.manifest.history.results
@@ -398,14 +396,15 @@ def _hash_manifest_file(directory: Path) -> str | None:
     return None
 
 
-def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest, events: _EventFile) -> bool:
+def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest, events: IO[bytes]) -> bool:
     """Write ``manifest``, unless another run has replaced the file that had ``expected_hash``."""
     content = encode_message(_ManifestFile(manifest, hash_message(manifest)))
     with lock_file(directory / LOCK_FILE_NAME):
         if _hash_manifest_file(directory) != expected_hash:
             return False
         write_file_atomically(directory / MANIFEST_NAME, content, PRIVATE_FILE_MODE)
-        write_record(directory / EVENTS_NAME, events)
+        events.seek(0)
+        write_file_atomically(directory / EVENTS_NAME, iter(events), PRIVATE_FILE_MODE)
         return True
 
 
@@ -426,6 +425,7 @@ async def write_backup(
             if _hash_manifest_file(directory) == previous_hash:
                 raise
             continue
-        events = _EventFile(await fetch_event_records(client))
-        if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest, events):
-            return manifest, missing_count
+        with tempfile.TemporaryFile(dir=directory) as events:
+            await download_events(client, events)
+            if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest, events):
+                return manifest, missing_count

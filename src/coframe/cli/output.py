@@ -1,12 +1,13 @@
 """A command's result as JSON, a table or CSV."""
 
+import codecs
 import csv
 import io
 import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from itertools import zip_longest
+from itertools import chain, islice, zip_longest
 from pathlib import Path
 
 import click
@@ -20,6 +21,7 @@ from coframe.storage.output_files import write_output_file
 
 REDIRECTED_WIDTH = 160
 MAX_RICH_ROW_COUNT = 200  # Rich takes about 0.5 ms for each row.
+JSON_BATCH_ITEM_COUNT = 1000
 FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
@@ -38,8 +40,21 @@ def reserve_standard_output(output_path: Path) -> None:
             sys.stdout = sys.stderr
 
 
+def _format_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value, enc_hook=str), indent=2)
+
+
 def print_json(value: object) -> None:
-    click.echo(msgspec.json.format(msgspec.json.encode(value, enc_hook=str), indent=2))
+    click.echo(_format_json(value))
+
+
+def print_json_list(items: Iterable[object]) -> None:
+    """Print what ``print_json`` does for a list, without holding all ``items`` in memory."""
+    iterator, separator = iter(items), b"["
+    while batch := list(islice(iterator, JSON_BATCH_ITEM_COUNT)):
+        click.echo(separator + _format_json(batch).removeprefix(b"[").removesuffix(b"\n]"), nl=False)
+        separator = b","
+    click.echo(b"[]" if separator == b"[" else b"\n]")
 
 
 def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], title: str | None = None) -> None:
@@ -83,10 +98,10 @@ def write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object
     def escape_formula(cell: object) -> object:
         return f"'{cell}" if isinstance(cell, str) and cell.lstrip().startswith(FORMULA_PREFIXES) else cell
 
-    text = io.StringIO()
-    writer = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow(columns)
-    header = text.getvalue().encode("utf-8-sig")
-    writer.writerows(map(escape_formula, row) for row in rows)
-    write_output_file(path, text.getvalue().encode("utf-8-sig"), header)
+    def encode_row(cells: Iterable[object]) -> bytes:
+        csv.writer(text := io.StringIO(), quoting=csv.QUOTE_NONNUMERIC).writerow(cells)
+        return text.getvalue().encode()
+
+    header = codecs.BOM_UTF8 + encode_row(columns)
+    write_output_file(path, chain([header], (encode_row(map(escape_formula, row)) for row in rows)), header)
     reserve_standard_output(path)

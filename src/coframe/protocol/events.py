@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import Count, Message
@@ -45,6 +45,7 @@ class Event(Message, frozen=True):
 class EventPage(Message, frozen=True):
     records: dict[str, list[Event]]  # By metadata key. The keys sort in the order of the events.
     next_start: Count | None  # None on the last page.
+    next_key: str | UnsetType = UNSET  # If it is set, the same ``start`` may have records after this key.
 
 
 def has_new_credentials(previous: Member, member: Member) -> bool:

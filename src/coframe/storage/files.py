@@ -43,7 +43,7 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
     fsync_directory(directory.parent)
 
 
-def write_file_atomically(path: Path, data: Bytes, mode: int = 0o666) -> None:
+def write_file_atomically(path: Path, data: Bytes | Iterator[bytes], mode: int = 0o666) -> None:
     """Durably replace ``path``. After a crash, it has either its old content or all of ``data``.
 
     The file has the permissions ``mode``, less the umask, before it has any content.
@@ -51,7 +51,7 @@ def write_file_atomically(path: Path, data: Bytes, mode: int = 0o666) -> None:
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.write(data)
+            file.writelines(data if isinstance(data, Iterator) else [data])
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(path)

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
 from coframe.protocol.encoding import Bytes
@@ -39,11 +40,12 @@ def check_output_path(path: Path, signature: Signature) -> None:
             raise CoframeError(f"{path} cannot be written, because {ancestor} is not a writable directory")
 
 
-def write_output_file(path: Path, data: Bytes, signature: Signature, mode: int = 0o666) -> None:
+def write_output_file(path: Path, data: Bytes | Iterator[bytes], signature: Signature, mode: int = 0o666) -> None:
     """Create ``path``, or replace it if it starts with ``signature``, which every output of this kind does."""
     check_output_file(path, signature)
     if path.is_char_device() or path.is_fifo():  # Such as /dev/stdout.
-        path.write_bytes(data)
+        with path.open("wb") as file:
+            file.writelines(data if isinstance(data, Iterator) else [data])
         return
     path.parent.mkdir(parents=True, exist_ok=True)
     write_file_atomically(path.resolve(), data, mode)

@@ -1,5 +1,6 @@
 """``coframe pool events``."""
 
+import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from itertools import groupby
@@ -8,10 +9,11 @@ from pathlib import Path
 import click
 from msgspec.structs import astuple, replace
 
-from coframe.admin.events import fetch_event_records
+from coframe.admin.events import download_events, read_event_records
 from coframe.cli.client import run_with_client
-from coframe.cli.output import print_json, print_table, write_csv
+from coframe.cli.output import print_json_list, print_table, write_csv
 from coframe.cli.pool.roster import normalize_name
+from coframe.client.transport import PoolClient
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.events import Event, EventKind
@@ -27,23 +29,28 @@ def _format_rounds(round_numbers: Iterable[int]) -> str:
     return f"round{'s' * (len(numbers) > 1)} {ranges}"
 
 
-def merge_reads(events: Iterable[Event]) -> Iterator[Event]:
+def merge_reads(events: Iterable[Event]) -> list[Event]:
     """Replace the reads of one backup, export or replay by one event. No merged read passes an administrative event."""
-    groups: list[list[Event]] = []
-    open_groups: dict[str | None, list[Event]] = {}
+    merged: list[Event] = []
+    open_groups: dict[str | None, tuple[int, int, set[int]]] = {}  # The index in ``merged``, last time and rounds.
+
+    def close_groups(actors: Iterable[str | None]) -> None:
+        for index, _, numbers in [open_groups.pop(actor) for actor in actors]:
+            merged[index] = replace(merged[index], description=f"read deltas of {_format_rounds(numbers)}")
+
     for event in events:
-        group = open_groups.get(event.actor)
         if event.kind is not EventKind.DELTAS_READ:
-            open_groups.clear()
-            groups.append([event])
-        elif group is not None and event.time_ms - group[-1].time_ms <= MAX_MERGED_GAP_MS:
-            group.append(event)
-        else:
-            open_groups[event.actor] = [event]
-            groups.append(open_groups[event.actor])
-    for first, *others in groups:
-        numbers = (event.round_number or 0 for event in (first, *others))
-        yield replace(first, description=f"read deltas of {_format_rounds(numbers)}") if others else first
+            close_groups(list(open_groups))
+            merged.append(event)
+            continue
+        if (group := open_groups.get(event.actor)) is None or event.time_ms - group[1] > MAX_MERGED_GAP_MS:
+            close_groups([event.actor] if group else [])
+            group = len(merged), 0, set()
+            merged.append(event)
+        group[2].add(event.round_number or 0)
+        open_groups[event.actor] = group[0], event.time_ms, group[2]
+    close_groups(list(open_groups))
+    return merged
 
 
 def list_events(
@@ -58,22 +65,29 @@ def list_events(
         raise CoframeError(f"unknown --kind {kind!r}, {suggest_nearest(kind, map(str, EventKind))}")
     since_ms = 0 if since is None else 1000 * since.replace(tzinfo=since.tzinfo or UTC).timestamp()
     name = None if member is None else normalize_name(member).casefold()
-    events = [
-        event
-        for record in run_with_client(credentials, fetch_event_records).values()
-        for event in record
-        if event.time_ms >= since_ms and (not kinds or event.kind in kinds)
-        if name is None or any(item and item.casefold() == name for item in (event.actor, event.member, event.approver))
-    ]
-    if csv_path is not None:
-        rows = ((format_time(event.time_ms / 1000), *astuple(event)) for event in events)
-        write_csv(csv_path, ("time", *Event.__struct_fields__), rows)
-    if as_json:
-        print_json(events)
-    elif not events:
-        click.echo("No events.")
-    else:
-        print_table(["Time", "By", "Event"], map(_format_row, merge_reads(events)))
+
+    def select_events() -> Iterator[Event]:
+        for _, record in read_event_records(file, Path(tempfile.gettempdir())):
+            for event in record:
+                names = (item.casefold() for item in (event.actor, event.member, event.approver) if item)
+                if event.time_ms >= since_ms and (not kinds or event.kind in kinds) and (name is None or name in names):
+                    yield event
+
+    async def download_again(client: PoolClient) -> None:
+        file.seek(0)  # The operation is repeated after a rotation of the caller's key.
+        await download_events(client, file)
+
+    with tempfile.TemporaryFile() as file:
+        run_with_client(credentials, download_again)
+        if csv_path is not None:
+            rows = ((format_time(event.time_ms / 1000), *astuple(event)) for event in select_events())
+            write_csv(csv_path, ("time", *Event.__struct_fields__), rows)
+        if as_json:
+            print_json_list(select_events())
+        elif events := merge_reads(select_events()):
+            print_table(["Time", "By", "Event"], map(_format_row, events))
+        else:
+            click.echo("No events.")
 
 
 def _format_row(event: Event) -> tuple[str, str | None, str]:

@@ -9,7 +9,8 @@ from coframe.protocol.readers import READER_HISTORY_PATH, ReaderHistory
 
 async def list_events(call: Call, _: Member) -> EventPage:
     newest_index = (await call.context.ledger.log.refresh()).tail.index
-    return await read_event_page(call.context.runtime.metadata, call.get_count("start", 0), newest_index)
+    start_index, after_key = call.get_count("start", 0), call.request.query.get("after")
+    return await read_event_page(call.context.runtime.metadata, start_index, newest_index, after_key)
 
 
 async def get_reader_history(call: Call, _: Member) -> ReaderHistory:

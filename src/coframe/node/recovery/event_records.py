@@ -1,9 +1,12 @@
 """The metadata records of the events. An entry carries those of its write, and a snapshot none."""
 
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from itertools import accumulate, islice
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.node.recovery.entry_content import get_actor
@@ -14,6 +17,8 @@ from coframe.storage.metadata import MetadataStore
 
 EVENT_PREFIX = "events/"  # By the index of the log's newest entry, the time and the hash. Each is a list of events.
 PAGE_INDEX_COUNT = 4096
+MAX_PAGE_RECORD_COUNT = 4096
+MAX_PAGE_BYTES = 4 << 20  # Unless one record is larger.
 
 _APPROVER: ContextVar[str | None] = ContextVar("event_approver", default=None)
 
@@ -47,9 +52,21 @@ def build_gap_record(stored_index: int, snapshot_index: int) -> dict[str, bytes]
     )
 
 
-async def read_event_page(metadata: MetadataStore, start_index: int, newest_index: int) -> EventPage:
-    """The last page is open-ended, since an adopted log can be shorter than the one that it replaced."""
+async def read_event_page(
+    metadata: MetadataStore, start_index: int, newest_index: int, after_key: str | None = None
+) -> EventPage:
+    """The last page is open-ended, since an adopted log can be shorter than the one that it replaced.
+
+    Reads add records and no log entry, so only ``after_key`` bounds the size of a page.
+    """
     next_start = start_index + PAGE_INDEX_COUNT if start_index + PAGE_INDEX_COUNT <= newest_index else None
     end_key = EVENT_PREFIX + (":" if next_start is None else f"{next_start:016d}")  # ":" follows the digits.
-    values = await metadata.get_range(f"{EVENT_PREFIX}{start_index:016d}", end_key)
-    return EventPage({key: decode_message(value, list[Event]) for key, value in values.items()}, next_start)
+    start_key = f"{EVENT_PREFIX}{start_index:016d}"
+    if after_key is None:
+        values = await metadata.get_range(start_key, end_key)
+    else:
+        values = await metadata.get_first_records(max(start_key, after_key + "\0"), end_key, MAX_PAGE_RECORD_COUNT)
+        kept_count = bisect_right(list(accumulate(map(len, values.values()))), MAX_PAGE_BYTES)
+        values = dict(islice(values.items(), max(1, kept_count)))
+    records = {key: decode_message(value, list[Event]) for key, value in values.items()}
+    return EventPage(records, next_start, max(records) if records and after_key is not None else UNSET)

@@ -127,6 +127,9 @@ class ChecksumStore(MetadataStore):
     async def _read_range(self, key_range: KeyRange) -> Records:
         return await self._read_verified(lambda backend: backend._read_range(key_range))
 
+    async def get_first_records(self, start_key: str, end_key: str, max_count: int) -> Records:
+        return await self._read_verified(lambda backend: backend.get_first_records(start_key, end_key, max_count))
+
     async def list_keys(self, prefix: str) -> list[str]:
         return await self.backend.list_keys(prefix)
 

@@ -107,6 +107,11 @@ class EtcdStore(MetadataStore):
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:
         return (await self._read_snapshot(key_range)).records
 
+    async def get_first_records(self, start_key: str, end_key: str, max_count: int) -> dict[str, bytes]:
+        key_range = start_key.encode(), end_key.encode()
+        async with aclosing(self._read_pages(key_range, keys_only=False, is_snapshot=False, limit=max_count)) as pages:
+            return (await anext(pages))[1]
+
     async def list_keys(self, prefix: str) -> list[str]:
         return list((await self._read_snapshot(compute_prefix_range(prefix), keys_only=True)).records)
 
@@ -128,9 +133,9 @@ class EtcdStore(MetadataStore):
         return snapshot
 
     async def _read_pages(
-        self, key_range: KeyRange, keys_only: bool, is_snapshot: bool, is_local: bool = False
+        self, key_range: KeyRange, keys_only: bool, is_snapshot: bool, is_local: bool = False, limit: int = 0
     ) -> AsyncGenerator[tuple[Reply, dict[str, bytes]], None]:
-        limit = MAX_PAGE_RECORD_COUNT if keys_only else FIRST_PAGE_RECORD_COUNT
+        limit = limit or (MAX_PAGE_RECORD_COUNT if keys_only else FIRST_PAGE_RECORD_COUNT)
         request = _build_range(key_range) | {"limit": limit, "keys_only": keys_only}
         request |= {"serializable": True} if is_local else {}
         while True:

@@ -150,10 +150,10 @@ def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
     return None if row is None else bytes(row[0] or b"")
 
 
-def _read_records(connection: sqlite3.Connection, key_range: KeyRange) -> dict[str, bytes]:
+def _read_records(connection: sqlite3.Connection, key_range: KeyRange, max_count: int = -1) -> dict[str, bytes]:
     # Damage can change a column's type, or leave a key that is not UTF-8. The record then fails its checksum.
     query = "SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records WHERE key >= ? AND key < ? ORDER BY records.key"
-    rows = connection.execute(query, key_range)
+    rows = connection.execute(f"{query} LIMIT ?", (*key_range, max_count))
     return {key.decode(errors="surrogateescape"): value or b"" for key, value in rows}
 
 
@@ -258,6 +258,10 @@ class SqliteStore(MetadataStore):
 
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:
         return await self._reader.run_transaction(lambda connection: _read_records(connection, key_range))
+
+    async def get_first_records(self, start_key: str, end_key: str, max_count: int) -> dict[str, bytes]:
+        key_range = start_key.encode(), end_key.encode()
+        return await self._reader.run_transaction(lambda connection: _read_records(connection, key_range, max_count))
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
         return await self._writer.run_transaction(lambda connection: _apply_transaction(connection, transaction))

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice
 from types import MappingProxyType
 
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -96,6 +97,10 @@ class MetadataStore(ABC):
     async def get_range(self, start_key: str, end_key: str) -> dict[str, bytes]:
         """Return one snapshot of the records with ``start_key <= key < end_key``, sorted by key."""
         return await self._read_range((start_key.encode(), end_key.encode())) if start_key < end_key else {}
+
+    async def get_first_records(self, start_key: str, end_key: str, max_count: int) -> dict[str, bytes]:
+        """Return the first records of ``get_range``: at most ``max_count``, and none only if the range is empty."""
+        return dict(islice((await self.get_range(start_key, end_key)).items(), max_count))
 
     @abstractmethod
     def watch(self, prefix: str) -> AsyncGenerator[WatchEvent, None]:
