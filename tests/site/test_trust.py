@@ -10,8 +10,12 @@ from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.trust_store import TRUST_FILE_NAME
 from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.protocol.key_changes import KeySetChange, build_first_chain, build_first_root, build_next_chain
+from coframe.protocol.members import Member, Role
 from coframe.protocol.sealing import PrivateKeys
 from coframe.protocol.signatures import Signer, merge_signatures
+from coframe.protocol.trust import UnconfirmedRootError
+from coframe.site.enrollment import join_pool
+from coframe.site.invitations import Invitation
 from coframe.site.state import read_history, read_state
 from coframe.site.status import read_status
 from tests.site.mock_pool import wait_until
@@ -94,3 +98,21 @@ async def test_site_fetches_a_lost_chain_again_and_keeps_its_state(pool, site_di
     await run_audited_round(pool, site_directory)
     assert [entry.revision for entry in read_history(site_directory).entries] == [1, 2]
     assert load_credentials(site_directory).trust_root.chain == pool.trust_chain
+
+
+async def test_invitation_from_before_the_upgrade_is_unused_until_the_root_is_confirmed(
+    pool, site_directory, fingerprint, tmp_path, monkeypatch
+):
+    fingerprints = []
+
+    async def record_join(client, *_):
+        fingerprints.append(client.trust_root.fingerprint)
+        return Member("late", Role.AUDITOR, client.credentials.key.public_key)
+
+    monkeypatch.setattr(PoolClient, "join_pool", record_join)
+    invitation = Invitation(load_credentials(site_directory).identity, "late", Role.AUDITOR, "ab" * 32)
+    with pytest.raises(UnconfirmedRootError):
+        await join_pool(directory := tmp_path / "late", invitation)
+    await confirm_root(directory, fingerprint)
+    await join_pool(directory, invitation)
+    assert fingerprints == [fingerprint] == [load_credentials(directory).identity.root_fingerprint]

@@ -101,13 +101,15 @@ def load_credentials(directory: Path, file_name: str = CREDENTIALS_FILE_NAME) ->
     return Credentials(stored.identity, stored.name, SigningKey(bytes.fromhex(stored.private_key)), directory)
 
 
-def confirm_root(credentials: Credentials, chain: TrustChain, fingerprint: str) -> None:
+def confirm_root(
+    credentials: Credentials, chain: TrustChain, fingerprint: str, file_name: str = CREDENTIALS_FILE_NAME
+) -> None:
     """Trust ``chain`` from now on. Raises ``RefusalError`` unless it is valid and has a root with ``fingerprint``."""
     TrustRoot(credentials.identity.pool_id, fingerprint).adopt_chain(chain)
     if (directory := credentials.directory) is not None:
         with lock_credentials(directory):
-            stored = load_credentials(directory)
+            stored = load_credentials(directory, file_name)
             identity = replace(stored.identity, root_fingerprint=fingerprint, key_set_number=UNSET)
-            save_credentials(directory, Credentials(identity, stored.name, stored.key))
+            save_credentials(directory, Credentials(identity, stored.name, stored.key), file_name)
     credentials.trust_store.trust_root = dataclasses.replace(credentials.trust_root, fingerprint=fingerprint)
     credentials.trust_store.adopt_chain(chain)

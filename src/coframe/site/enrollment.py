@@ -4,6 +4,9 @@ from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from coframe.client.credentials import (
     CREDENTIALS_FILE_NAME,
     Credentials,
@@ -52,6 +55,8 @@ async def join_pool(
 
         async def redeem_invitation(credentials: Credentials) -> Member:
             async with PoolClient(credentials, options) as client:
+                if credentials.identity.root_fingerprint is UNSET:  # The invitation precedes `pool upgrade`.
+                    await client.update_trust_root()  # An unconfirmed root must leave the invitation unused.
                 member = await client.join_pool(invitation.token, bool(invitation.is_key_seed))
                 if check_pool is not None:
                     await check_pool(client)
@@ -128,6 +133,9 @@ def _prepare_next_credentials(directory: Path, identity: PoolIdentity, name: str
         earlier = load_credentials(directory, NEXT_CREDENTIALS_FILE_NAME)
         if (earlier.identity.pool_id, earlier.name) == (identity.pool_id, name):
             key = earlier.key
+            identity = replace(
+                identity, root_fingerprint=identity.root_fingerprint or earlier.identity.root_fingerprint
+            )
     credentials = Credentials(identity, name, key)
     save_credentials(directory, credentials, NEXT_CREDENTIALS_FILE_NAME)
     return credentials
