@@ -37,7 +37,7 @@ from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import SiteStore
 from coframe.site.update_chain import find_update_chain
 from coframe.site.weights import WeightsFile
-from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, remove_obsolete_files
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, remove_obsolete_files
 
 BEST_WEIGHTS_COPY_COUNT = 32  # This many sites keep the best revision's weights, for a pool that loses its disks.
 FIRST_LOG_VERSION: Final = 5
@@ -227,6 +227,7 @@ class PoolFollower:
         is_open = status.phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
             is_behind = self.weights.digest != record.base_weights.digest
+            await self._keep_unconverted_weights(record)
             await self.synchronize_weights(record.base_weights)
             if is_behind and time.monotonic() > deadline:
                 return None
@@ -247,6 +248,15 @@ class PoolFollower:
             self._roster_entries = {record.roster: entry}
         return self._roster_entries[record.roster]
 
+    async def _keep_unconverted_weights(self, record: RoundRecord) -> None:
+        """Copy the head's weights before those of a grown model replace them. A recovery asks only for a revision's."""
+        path, head = self.store.work_directory / UNCONVERTED_WEIGHTS_FILE_NAME, self.get_head().weights
+        with suppress(OSError):
+            if head.size == record.base_weights.size:
+                path.unlink(missing_ok=True)
+            elif self.weights.digest == head.digest:
+                await asyncio.to_thread(self.weights.copy_file, path)
+
     async def _keep_best_weights(self, record: RoundRecord, round_size: int) -> None:
         """Copy the best weights while the site holds them. After a restore, no other copy may exist."""
         path, limit = self.store.work_directory / BEST_WEIGHTS_FILE_NAME, self.options.max_disk_bytes
@@ -256,6 +266,8 @@ class PoolFollower:
             if entry is None or not is_weights_replica(entry) or not has_space:
                 self._best_weights_digest = None
                 path.unlink(missing_ok=True)
+            elif record.best_weights.round_number == record.round_number:
+                pass  # They are converted, and of no revision.
             elif not (record.is_revert and path.exists()):  # A cancellation would return to the earlier best revision.
                 await self._copy_best_weights(record.best_weights, path)
 

@@ -14,7 +14,12 @@ from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.state import SiteStore
-from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, REVISIONS_FILE_NAME, WEIGHTS_FILE_NAME
+from coframe.site.work_directory import (
+    BEST_WEIGHTS_FILE_NAME,
+    REVISIONS_FILE_NAME,
+    UNCONVERTED_WEIGHTS_FILE_NAME,
+    WEIGHTS_FILE_NAME,
+)
 
 
 async def supply_recovery_data(store: SiteStore, pool: PoolClient, needs: RecoveryNeeds) -> None:
@@ -23,7 +28,7 @@ async def supply_recovery_data(store: SiteStore, pool: PoolClient, needs: Recove
         for start in range(0, len(revisions), MAX_PAGE_SIZE):
             await pool.request("POST", RECOVERY_REVISIONS_PATH, object, revisions[start : start + MAX_PAGE_SIZE])
     digests = {blob.digest for blob in needs.weights}
-    for name in (WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
+    for name in (WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
         if digests:
             digests -= {await _send_weights(pool, store.work_directory / name, digests)}
 

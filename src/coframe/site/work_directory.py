@@ -20,6 +20,7 @@ BEST_WEIGHTS_FILE_NAME = "best-weights.bin"
 HISTORY_FILE_NAME = "history.json"
 REVISIONS_FILE_NAME = "revisions.jsonl"
 ROSTER_FILE_NAME = "roster.json"
+UNCONVERTED_WEIGHTS_FILE_NAME = "unconverted-weights.bin"
 WEIGHTS_FILE_NAME = "weights.bin"
 MAX_MESSAGE_FILE_SIZE = 64 << 20
 
