@@ -15,6 +15,7 @@ from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_s
 from coframe.admin.root_key import get_root_key_path
 from coframe.cli.client import run_with_log
 from coframe.cli.output import print_json
+from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.recovery.status import describe_recovery
@@ -88,6 +89,10 @@ def reconcile_pool(
         print_json(status)
     else:
         _print_summary(status, revoked_names)
+    if status.lacks_revisions:
+        has_regions = load_credentials(credentials).trust_root.region_threshold > 1
+        advice = " Unless a round has opened since, none does until `coframe pool adopt`." * has_regions
+        click.echo(f"The log's revisions after {status.head_revision} were abandoned.{advice}", err=as_json)
     if is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
 

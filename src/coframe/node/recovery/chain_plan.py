@@ -188,12 +188,13 @@ class ChainPlanner:
             revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
             added, kept_count = link_chain(revisions, target.head, [*headers, *(item.head for item in logged_states)])
             parent_hashes = [hash_message(item) for item in islice(revisions, max(kept_count - 1, 0), kept_count)]
+            last_round = max(target.round_number, target.head.round_number)  # Also if its revisions are abandoned.
             if lacks_headers := bool(added) and [added[0].parent_hash] != parent_hashes:
                 first_revision = min(kept_count - 1, len(revisions))
                 target, logged_states, added, kept_count = stored, (), [], stored.head.number + 1
             chain = [*revisions[:kept_count], *added]
             changes, missing_weights = await self._plan_changes(
-                stored, target, logged_states, chain, kept_count, len(revisions), revert_to, require_current
+                stored, target, logged_states, chain, kept_count, len(revisions), revert_to, last_round, require_current
             )
             target, revert_to = changes.state, changes.revert_to
         has_fork = any(is_unlogged_sibling(header, target.head) for header in sent_headers)
@@ -204,7 +205,9 @@ class ChainPlanner:
             head_revision=target.head.number,
             head_hash=hash_message(target.head),
             weights_revision=target.head.number if revert_to is None else revert_to,
-            round_number=max(target.round_number, target.head.round_number),
+            round_number=max(
+                target.round_number, target.head.round_number, *(changes.lost_rounds[-1:] if changes else ())
+            ),
             lost_round_count=len(changes.lost_rounds) if changes else 0,
             needs=RecoveryNeeds(first_revision, tuple(missing_weights)) if has_needs else None,
             lacks_headers=lacks_headers,
@@ -282,28 +285,36 @@ class ChainPlanner:
         kept_revision_count: int,
         stored_revision_count: int,
         revert_to: int | None,
+        last_round: int,
         require_current: Callable[[], Awaitable[None]],
     ) -> tuple[ChainChanges, list[BlobRef]]:
-        """Also return the weights that a site should supply."""
+        """Also return the weights that a site should supply.
+
+        The logged anchor, pause and reinstatements name rounds up to ``last_round``, so none of those numbers recurs.
+        """
+        is_abandoning = last_round > max(target.round_number, target.head.round_number)
         results = [decode_message(item, RoundResult) for item in await self._list_values(RESULT_PREFIX)]
         logged_results = {item.result.round_number: item.result for item in logged_states if item.result}
         candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
         candidates = candidates[: count_kept_results(candidates, chain, logged_results)]
         kept_results = await self._select_usable_results(candidates, target.ended_round_number)
         last_result = kept_results[-1] if kept_results else None
-        if target.phase != "ended" and last_result == target.result and await self._can_continue(stored, target):
+        is_in_progress = target.phase != "ended" and not is_abandoning
+        if is_in_progress and last_result == target.result and await self._can_continue(stored, target):
             is_same_round = stored.record == target.record
             state = stored if is_same_round else replace(target, opened_at_ms=get_unix_time_ms())
             lost_rounds = range(0)
         else:
-            lost_rounds = range(len(kept_results) + 1, max(target.round_number, target.head.round_number) + 1)
+            lost_rounds = range(
+                len(kept_results) + 1, max(target.round_number, target.head.round_number, last_round) + 1
+            )
             # Sites hold the real record of the last round, and would take another one for a reissued round.
             state = RoundState("ended", target.head, target.record, None, target.opened_at_ms, result=last_result)
             state = replace(state, signatures=(stored.signatures or {}) | (target.signatures or {})).with_signatures(())
 
         carryover = await self._ledger.get_carryover()
         await require_current()  # Otherwise the carryover or a result can name a revision beyond ``chain``.
-        if carryover is None or carryover.round_number not in lost_rounds:
+        if carryover is None or carryover.round_number not in lost_rounds or is_abandoning:
             report = last_result and await self._records.read_message(last_result.report, RoundReport)
             carryover = RoundCarryover.from_report(report) if report else RoundCarryover()
             if target.head.round_number > carryover.round_number:  # Nothing has compared the later revisions.

@@ -35,6 +35,7 @@ async def read_recovery_status(
             weights_revision=plan.weights_revision,
             round_number=plan.round_number,
             lost_round_count=plan.lost_round_count,
+            lacks_revisions=plan.lacks_headers,
             has_fork=plan.has_fork and not state.is_serving,
         )
     if isinstance(mode, AwaitingWitnesses):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from coframe.node.state.change_records import (
     ANCHOR_KEY,
+    CARRYOVER_CLAIM_KEY,
     CHANGE_PREFIX,
     REQUEST_HASH_KEY,
     decode_changes,
@@ -56,6 +57,6 @@ async def adopt_stored_state(
             carryover=carryover.build_claim(state.result.report if state.result else None),
         )
         expected |= {STATE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
-        puts = {ANCHOR_KEY: encode_message(anchor)}
+        puts = {ANCHOR_KEY: encode_message(anchor), CARRYOVER_CLAIM_KEY: b""}  # That may be of an abandoned round.
         if await ledger.log.transact(expected, puts, event="settings_changed", events=[ADOPTION_EVENT]):
             return ChangeProof(anchor, proof.members, {})
