@@ -8,17 +8,20 @@ import click
 from msgspec.structs import replace
 
 from coframe.admin.reconciliation import fetch_recovery_status
-from coframe.cli.client import check_revision_number, run_with_client, run_with_log
+from coframe.cli.client import RETRY_TIMEOUT_S, check_revision_number, run_with_client, run_with_log
 from coframe.cli.pool.started_commands import StartedAbort, StartedRevert
 from coframe.client.transport import PoolClient
+from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import Signed
+from coframe.protocol.status import STATUS_PATH, PoolStatus
 
 UPDATE_ATTEMPT_COUNT = 3
+POLL_INTERVAL_S = 0.2
 
 SettingsChange = Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]]
 
@@ -89,13 +92,30 @@ def resume_pool(credentials: Path) -> None:
     click.echo("Resumed.")
 
 
+async def _find_running_round(client: PoolClient) -> int | None:
+    """Return the number of the round in progress. A recovering pool's disks may have another one."""
+
+    async def require_serving() -> None:
+        if (status := await fetch_recovery_status(client)).state == "recovering":
+            raise UnavailableError(describe_recovery(status) or "")
+
+    await retry_operation(require_serving, RetryPolicy(POLL_INTERVAL_S), UnavailableError, timeout_s=RETRY_TIMEOUT_S)
+    try:
+        status = await client.get_round()
+    except UnavailableError:  # Too few regions may be left to sign the record.
+        if (live := (await client.request("GET", STATUS_PATH, PoolStatus)).round) is None:
+            raise
+        return None if live.phase == "ended" else live.number
+    return None if status.record is None or status.phase == "ended" else status.record.message.round_number
+
+
 def abort_round(credentials: Path) -> None:
-    async def request_abort(client: PoolClient) -> RoundResult:
-        status, started = await client.get_round(), StartedAbort.load_record(credentials)
-        if status.record is None or status.phase == "ended":
+    async def request_abort(client: PoolClient) -> tuple[int, str | None, int]:
+        """Return the round's number, the reason why it was skipped, and the head's number."""
+        round_number, started = await _find_running_round(client), StartedAbort.load_record(credentials)
+        if round_number is None:
             StartedAbort.delete_record(credentials)
             raise CoframeError("no round is in progress")
-        round_number = status.record.message.round_number
         if started is not None and started.round_number < round_number:
             StartedAbort.delete_record(credentials)
             raise CoframeError(
@@ -104,15 +124,20 @@ def abort_round(credentials: Path) -> None:
             )
         StartedAbort(round_number).save_record(credentials)
         target = f"/v1/admin/rounds/{round_number}/abort"
-        return (await client.request("POST", target, Signed[RoundResult])).message
+        try:
+            result = (await client.request("POST", target, Signed[RoundResult])).message
+        except UnavailableError:  # The round may have ended, although too few regions are left to sign its result.
+            status = await client.request("GET", STATUS_PATH, PoolStatus)
+            if (ended := status.last_ended_round) is None or ended.round != round_number:
+                raise
+            return round_number, ended.skip_reason, status.head_revision
+        return round_number, result.skip.reason if result.skip else None, result.head_revision
 
-    result = run_with_client(credentials, request_abort)
+    round_number, skip_reason, head_revision = run_with_client(credentials, request_abort)
     StartedAbort.delete_record(credentials)
-    if result.skip is None or result.skip.reason is not Reason.ROUND_ABORTED:
-        raise CoframeError(
-            f"round {result.round_number} ended by itself first; the head is revision {result.head_revision}"
-        )
-    click.echo(f"Aborted round {result.round_number}. The head is still revision {result.head_revision}.")
+    if skip_reason != Reason.ROUND_ABORTED:
+        raise CoframeError(f"round {round_number} ended by itself first; the head is revision {head_revision}")
+    click.echo(f"Aborted round {round_number}. The head is still revision {head_revision}.")
 
 
 async def swap_settings(

@@ -20,11 +20,13 @@ from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.keys.key_store import CHAIN_KEY
 from coframe.node.state.ledger import STATE_KEY, RoundState
 from coframe.node.state.node_set import REPAIRED_GENERATION_KEY, fetch_node_set, swap_node_set
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet, is_valid_host
+from coframe.protocol.trust import KeySet, TrustChain
 from coframe.storage.blobs.repair import DRAINING_NODE_TIMEOUT_S
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MetadataStore
@@ -125,6 +127,11 @@ async def confirm_change(
     return indices
 
 
+def can_end_round(key_set: KeySet, statuses: Statuses) -> bool:
+    nodes = zip(key_set.nodes, statuses, strict=False)
+    return len({node.region for node, status in nodes if node.keys and status}) >= key_set.region_threshold
+
+
 async def _wait_for_round_end(store: MetadataStore) -> None:
     """Return when no round is in progress, or one has only just opened. A restart of the workers then costs least."""
     first_round_number = None
@@ -205,6 +212,15 @@ class Resizer:
                 statuses = await state.fetch_statuses(node_set.nodes)
                 await changes.apply_changes(lambda urls: plan_evictions(node_set, urls, statuses))
 
+    async def _wait_for_lost_regions(self, node_set: NodeSet) -> None:
+        """Return once too few regions have a running, certified node. A new node is certified after its move."""
+        while True:
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+            if (value := await self._store.get(CHAIN_KEY)) is not None:
+                key_set = decode_message(value, TrustChain).key_set.message
+                if not can_end_round(key_set, await self._state.fetch_statuses(node_set.serving_nodes)):
+                    return
+
     async def _wait_for_other_step(self, node_set: NodeSet, step: Step) -> bool:
         while self._state.node_set == node_set and (await self._plan_step(node_set))[0] == step:
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)
@@ -213,7 +229,11 @@ class Resizer:
     async def _attempt_step(self, node_set: NodeSet) -> None:
         step, statuses = await self._plan_step(node_set)
         if step.node_set is not None and step.node_set.worker_generation != node_set.worker_generation:
-            if await run_until_first(_wait_for_round_end(self._store), self._wait_for_other_step(node_set, step)):
+            if await run_until_first(
+                _wait_for_round_end(self._store),
+                self._wait_for_lost_regions(node_set),
+                self._wait_for_other_step(node_set, step),
+            ):
                 return
             step, statuses = await self._plan_step(node_set)
         if (successor := step.node_set) is None:
