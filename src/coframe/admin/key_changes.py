@@ -249,7 +249,22 @@ async def revoke_node_keys(client: PoolClient, root_key_path: Path, node_indices
 
 async def rotate_root_key(client: PoolClient, root_key_path: Path) -> TrustChain:
     async with open_root_session(client, root_key_path) as session:
-        return await session.apply_change(KeySetChange(), rotates_root=True)
+        if session.status.is_recovering and session.chain.key_set.message.region_threshold > 1:
+            raise CoframeError(
+                "the pool is recovering, and may yet apply a request of this root, so no key was changed; run "
+                "`coframe pool reconcile` first"
+            )
+        key_set, public_key = session.chain.key_set.message, session.root_keys.public_keys.signing_key
+        earlier_signatures = session.root_keys.unseal_secrets(key_set.sealed_secrets).root_request_signatures or ()
+        requests = [
+            request
+            for request in session.status.root_requests
+            if request.public_key == public_key or request.signature in earlier_signatures
+        ]
+        for request in requests:  # One node has reported them.
+            request.verify(key_set.pool)
+        change = KeySetChange(root_request_signatures=tuple(request.signature for request in requests))
+        return await session.apply_change(change, rotates_root=True)
 
 
 async def rotate_data_key(client: PoolClient, root_key_path: Path) -> TrustChain:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from msgspec import UNSET, UnsetType, structs
 
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.key_offers import KeyOffer
 from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
@@ -43,6 +44,7 @@ class KeyStatus(Message, frozen=True):
     member_chains: tuple[
         TrustChain, ...
     ] = ()  # Those that members have sent to a pool that its sites have yet to confirm.
+    root_requests: tuple[SignedRequest, ...] = ()  # The roots' requests that no opening has used.
 
     @property
     def offers(self) -> dict[int, KeyOffer]:
@@ -72,6 +74,7 @@ class KeySetChange:
     api_authority: str | None = None
     api_key_pairs: Mapping[str, str] | None = None
     api_authority_key_pair: str | None = None
+    root_request_signatures: tuple[str, ...] | None = None
     checkpoint: Checkpoint | UnsetType = UNSET
     is_recovering: bool = False
     anchor_hash: str | None = None
@@ -133,6 +136,9 @@ def _sign_key_set(
         previous_secrets.api_key_pairs if change.api_key_pairs is None else dict(change.api_key_pairs),
         change.api_authority_key_pair or previous_secrets.api_authority,
         previous_secrets.forked_data_keys,
+        previous_secrets.root_request_signatures
+        if change.root_request_signatures is None
+        else change.root_request_signatures or UNSET,
     )
     sealed_secrets = {keys.signing_key: keys.seal_secrets(content) for keys in root.keys} | {
         node.keys.signing_key: node.keys.seal_secrets(content.select_node(index))

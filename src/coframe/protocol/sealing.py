@@ -24,6 +24,8 @@ class KeySetSecrets(Message, frozen=True):
     api_authority: str | UnsetType = UNSET  # PEM with the private key, from that rotation. Only the root gets it.
     # The versions of the data keys that an outdated copy of the root key's file has generated beside ``data_keys``.
     forked_data_keys: dict[Digest, PositiveCount] | UnsetType = UNSET
+    # Of the earlier roots' requests that no opening had used at the last rotation of the root. They remain valid.
+    root_request_signatures: tuple[str, ...] | UnsetType = UNSET
 
     @property
     def data_key_versions(self) -> dict[str, int]:

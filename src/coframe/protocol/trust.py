@@ -121,6 +121,9 @@ class TrustChain(Message, frozen=True):
         """Return whether the pool is that of the directories whose ``pool.json`` has the ID ``directory_id``."""
         return directory_id == self.pool_id or (self.origin is not None and self.origin.nonces[:1] == (directory_id,))
 
+    def list_root_keys(self) -> set[str]:
+        return {keys.signing_key for root in self.roots for keys in root.message.keys}
+
     def list_fingerprints(self) -> list[str]:
         return [hash_message(root.message) for root in self.roots]
 

@@ -1,5 +1,7 @@
 """Endpoints for the trust chain, and those through which the holder of the root key gets new keys from the nodes."""
 
+from contextlib import suppress
+
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -7,8 +9,10 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STAT
 from coframe.node.api.context import ApiContext
 from coframe.node.api.log_routes import may_lack_log
 from coframe.node.http_buffers import build_reply
+from coframe.node.state.change_records import CHANGE_PREFIX, decode_changes
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.events import describe_key_change
@@ -58,14 +62,22 @@ async def _log_change(context: ApiContext, chain: TrustChain) -> None:
         )
 
 
-async def get_key_status(call: Call, _: Member | None) -> KeyStatus:
+async def get_key_status(call: Call, member: Member | None) -> KeyStatus:
     runtime = call.context.runtime
     await runtime.key_store.refresh_keys()
     node_set = await fetch_node_set(runtime.metadata)
     status = await runtime.key_store.read_status(len(node_set.target) if node_set else runtime.settings.node_count)
     state = await call.context.ledger.log.refresh()
     chains = await call.context.member_chains.list_chains() if may_lack_log(state) else ()
-    return replace(status, is_recovering=not state.is_serving, member_chains=chains)
+    requests: tuple[SignedRequest, ...] = ()
+    if member is not None and member.role is Role.ADMINISTRATOR and status.chain is not None:
+        with suppress(RefusalError):  # The opening reports a malformed record.
+            changes, root_keys = (
+                decode_changes(await runtime.metadata.get_prefix(CHANGE_PREFIX)),
+                status.chain.list_root_keys(),
+            )
+            requests = tuple(item.request for item in changes.values() if item.request.public_key in root_keys)
+    return replace(status, is_recovering=not state.is_serving, member_chains=chains, root_requests=requests)
 
 
 async def request_keys(call: Call, _: Member) -> None:

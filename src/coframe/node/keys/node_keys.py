@@ -16,6 +16,7 @@ class NodeKeys:
         self.trust_root = TrustRoot(shared_key.public_key if shared_key else pool_id)
         self._signer = Signer(shared_key, (0, 0)) if shared_key else None
         self._data_keys = {0: DataKey(0, shared_key.seed)} if shared_key else {}
+        self.root_request_signatures: tuple[str, ...] = ()
 
     def adopt_keys(self, trust_root: TrustRoot, certified: PrivateKeys | None) -> KeySetSecrets | None:
         """Use the chain of ``trust_root``. Return what its key set has sealed for the key ``certified``."""
@@ -24,6 +25,7 @@ class NodeKeys:
             return None
         secrets = certified.unseal_secrets(trust_root.chain.key_set.message.sealed_secrets)
         self._data_keys |= {key.version: key for key in secrets.list_data_keys()}
+        self.root_request_signatures = secrets.root_request_signatures or ()
         self._signer = Signer(certified.signing_key, trust_root.trust_version)
         return secrets
 

@@ -1,7 +1,7 @@
 """The members and settings with which a round opens. With several regions, they must follow from signed requests."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -31,11 +31,13 @@ from coframe.protocol.administration import (
     build_proof,
 )
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import Epoch
 from coframe.protocol.rounds import ZERO_DIGEST
+from coframe.protocol.trust import TrustChain
 from coframe.storage.blobs.presence import has_blob
 
 
@@ -47,6 +49,16 @@ class OpeningInputs:
     puts: Mapping[str, bytes] = field(default_factory=dict)
     anchor: Anchor | None = None
     proof: bytes | None = None  # The blob ``RoundRecord.changes``.
+
+
+def select_root_keys(
+    chain: TrustChain | None, requests: Sequence[SignedRequest], valid_signatures: Collection[str]
+) -> set[str]:
+    """An earlier root's key may be stolen, so each of its ``requests`` needs one of ``valid_signatures``."""
+    if chain is None:
+        return set()
+    excluded_keys = {request.public_key for request in requests if request.signature not in valid_signatures}
+    return (chain.list_root_keys() - excluded_keys) | {keys.signing_key for keys in chain.root.keys}
 
 
 class InputReader:
@@ -109,7 +121,8 @@ class InputReader:
             if any(change.is_administrative for key, change in changes.items() if key > position):
                 raise UnavailableError(f"an administrator has made a change after position {position!a}")
             proof = replace(proof, changes={key: change for key, change in changes.items() if key <= position})
-        root_keys = [keys.signing_key for keys in trust_root.chain.root.keys] if trust_root.chain else []
+        requests = [change.request for change in proof.changes.values()]
+        root_keys = select_root_keys(trust_root.chain, requests, self._runtime.keys.root_request_signatures)
         genesis_config, round_number = self._runtime.genesis.config, state.round_number + 1
         facts = PoolFacts(
             trust_root.pool_id, root_keys, genesis_config, state.head.round_number, round_number, state.head.version
