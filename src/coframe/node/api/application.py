@@ -145,8 +145,6 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 context.runtime.keys.require_certified_key()
                 if not route.admits_revoked:  # Only an administrator has to act before the nodes can read the log.
                     states -= {PoolState.ADOPTING}
-                    if context.member_chains.may_have_forked(context.ledger.log.state):
-                        states -= {PoolState.RECOVERING}  # A signed reply would replace a chain that it has not sent.
             await require_pool_state(context.ledger.log, states)
             try:
                 reply = await route.handler(replace(call, check_caller=authenticate_caller), member)

@@ -99,7 +99,8 @@ def _require_recovery(call: Call) -> None:
 
 
 async def put_chain_in_recovery(call: Call) -> None:
-    _require_recovery(call)
+    if not call.context.member_chains.may_have_forked(call.context.ledger.log.state):
+        _require_recovery(call)
     async with call.context.recovery_uploads.admit_upload(call.public_key, call.request.content_length or 0, False):
         await put_chain(call, None)
 

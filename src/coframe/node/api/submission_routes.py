@@ -28,7 +28,8 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if not member.is_reader and record.get_history().penalties:
         return RoundStatus(None, "ended", 0)  # A stored record of version 2 names penalized sites.
     remaining_ms = max(0, record.deadline_ms - round(1000 * view.round_age_s)) if phase == "open" else 0
-    return RoundStatus(await call.context.signatures.get_signed(record), phase, remaining_ms)
+    signed, log_state = await call.context.signatures.get_signed(record), call.context.ledger.log.state
+    return RoundStatus(call.context.member_chains.mark_reply(log_state, call.public_key, signed), phase, remaining_ms)
 
 
 async def post_commitment(call: Call, member: Member) -> SubmissionStatus:

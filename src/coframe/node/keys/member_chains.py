@@ -10,6 +10,7 @@ from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.pool_log import EpochClaim, LogUpdate
+from coframe.protocol.signatures import MessageT, Signed
 from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.metadata import MetadataStore
 
@@ -28,12 +29,19 @@ class MemberChains:
         chain, is_unconfirmed = self._keys.trust_root.chain, not state.is_serving or state.mode.epoch.era == 0
         return is_unconfirmed and chain is not None and bool(chain.key_set.message.recovery_keys)
 
+    def _lacks_chain(self, state: LogState, public_key: str) -> bool:
+        return public_key not in self._sender_keys and self.may_have_forked(state)
+
+    def mark_reply(self, state: LogState, public_key: str, signed: Signed[MessageT]) -> Signed[MessageT]:
+        """Return ``signed`` with a version that makes the caller with ``public_key`` send its chain, if it has not."""
+        return replace(signed, trust_version=CHAIN_REQUEST_VERSION) if self._lacks_chain(state, public_key) else signed
+
     def build_chain_request(self, state: LogState, public_key: str) -> LogUpdate | None:
         """Return the reply that makes the witness with ``public_key`` send its chain, or None if it need not."""
-        if public_key in self._sender_keys or not self.may_have_forked(state):
+        if not self._lacks_chain(state, public_key):
             return None
         claim = self._keys.signer.sign_message(EpochClaim(self._keys.trust_root.pool_id, state.mode.epoch))
-        return LogUpdate(replace(claim, trust_version=CHAIN_REQUEST_VERSION), is_recovering=not state.is_serving)
+        return LogUpdate(self.mark_reply(state, public_key, claim), is_recovering=not state.is_serving)
 
     async def record_chain(self, chain: TrustChain, public_key: str) -> None:
         """Store ``chain`` if it is another key set of the pool's root. Raises ``RefusalError`` if that is invalid."""
