@@ -1,10 +1,15 @@
 """A reference delta is repaired, recoded and counted like a delta of a retained round, and stays on the nodes."""
 
 import asyncio
+import errno
+import os
 import shutil
+from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.status import UNKNOWN_LOSS_COUNT
 from coframe.storage.blobs import service
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
@@ -56,6 +61,20 @@ async def test_no_margin_is_known_while_the_references_are_unknown(start_cluster
         assert (status.tolerated_loss_count, status.last_error) == (UNKNOWN_LOSS_COUNT, pool.reference_error)
     pool.reference_error = None
     assert all(status.is_repair_complete for status in await pool.run_until_idle())
+
+
+async def test_unreadable_piece_stays_in_quarantine_while_the_references_are_unknown(start_cluster, monkeypatch):
+    def fail_read(*_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    pool, reference = await create_pool(await start_cluster(1, retention_round_count=1))
+    progress = replace(await pool.get_progress(), window=RetentionWindow(), undeleted=RetentionWindow(2))
+    with monkeypatch.context() as patch:
+        patch.setattr(pool, "get_progress", AsyncMock(return_value=progress))
+        patch.setattr(os, "preadv", fail_read)
+        await pool.get_maintenance(0).scrub_pieces()
+        await pool.run_until_idle()
+    assert await pool.cluster.stores[0].read_blob(reference) == pool.contents[reference]
 
 
 @pytest.fixture

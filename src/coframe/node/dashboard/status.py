@@ -25,6 +25,7 @@ from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.blocked_openings import describe_blocked_opening
+from coframe.node.state.blocked_publications import describe_blocked_publication
 from coframe.node.state.damaged_records import describe_damage
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
@@ -229,6 +230,7 @@ async def read_status(
     if (damage := await describe_damage(context.runtime.metadata, hides_sites)) is not None:
         notices.append(f"No new round opens: {damage}.")
     notices += filter(None, [await describe_blocked_opening(context.runtime.metadata, state, settings)])
+    notices += filter(None, [await describe_blocked_publication(context.runtime.metadata, state)])
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
     shown_recovery = recovery.replace_names((HIDDEN_SITES,)) if hides_sites else recovery

@@ -420,6 +420,7 @@ class Maintenance:
                 check.has_failed, check.error = True, progress.reference_error
             if 0 < round_number <= progress.ended_round_number:
                 await self._maintain_ended_round(round_number, progress, inventory, check)
+                quarantined_names = {name for name in quarantined_names if not _is_in_doubt(name, progress, inventory)}
             else:
                 named_blobs = set() if round_number else self._list_pool_blobs(progress)
                 if round_number > progress.round_number:
@@ -756,6 +757,13 @@ class Maintenance:
             if set[int]().union(*inventory.holdings[blob].values())
             - {self._store.get_at_rest_piece(blob).data_shard_count}
         ]
+
+
+def _is_in_doubt(quarantined_name: str, progress: PoolProgress, inventory: Inventory) -> bool:
+    """Return whether the file may be the last piece of a blob that is needed, although no check counts its absence."""
+    if (piece := parse_quarantined_name(quarantined_name)) is None or _is_replaced(quarantined_name, inventory):
+        return False
+    return progress.window.is_needed(piece.blob) and not progress.undeleted.is_needed(piece.blob)
 
 
 def _is_replaced(quarantined_name: str, inventory: Inventory) -> bool:
