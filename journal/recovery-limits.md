@@ -37,6 +37,8 @@ My test then showed that they already get `evaluation_failed` at the audits' cut
 
 ## Inherent
 
+The first and the fourth row were not inherent: [waiting prevents them](witness-enrollments.md).
+
 In each row, every participant that is online observes the same in both situations, and the ordinary one must not need the root key.
 
 | Limit | The ordinary situation that looks the same | What closing it would cost |

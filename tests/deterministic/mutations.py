@@ -17,12 +17,14 @@ from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.result_builder import ResultBuilder
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
+from coframe.node.state.enrollments import EnrollmentRecords
 from coframe.node.state.ledger import Ledger
 from coframe.node.transfers import UploadQueues
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol import witnesses
 from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
+from tests.deterministic.recovery.scenario import FIRST_MEMBERSHIP_SEED
 from tests.deterministic.scenario import FIRST_RECOVERY_SEED
 
 
@@ -127,6 +129,11 @@ PLANTED_DEFECTS = {
                 {"max(len(numbers) - write_quorum + 1, two_thirds)": "max(len(numbers) - write_quorum, 1)"},
             )
         ],
+    ),
+    "witness_is_a_name": Mutation(
+        "fork",
+        FIRST_MEMBERSHIP_SEED + 186,
+        [Edit(EnrollmentRecords, "build_reissue_records", {"if not replaced:": "if True:"})],
     ),
     "no_adoption": Mutation(
         "progress",

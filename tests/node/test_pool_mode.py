@@ -291,7 +291,10 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
         (RecoveryStatus("recovering", 2, ("a", "b", "c")), ["read-only", "2 more of these sites: a, b, c", "site run"]),
         (RecoveryStatus("awaiting_acknowledgments", 1, ("a",)), ["withheld", "1 more", "--abandon-sites"]),
         (RecoveryStatus("recovering", needs_administrator=True), ["administrator", "pool reconcile"]),
-        (RecoveryStatus("recovering", 1, ("a",), True, awaits_all_members=True), ["these members: a", "site join"]),
+        (
+            RecoveryStatus("recovering", 1, ("a",), awaits_all_members=True, has_pending_administrator=True),
+            ["these members: a", "site join"],
+        ),
         (
             RecoveryStatus("awaiting_acknowledgments", 1, ("a",), retired_sites=("a",)),
             ["revoked", "keeps every"],

@@ -16,6 +16,7 @@ class RecoveryStatus(Struct, frozen=True):
     needs_administrator: bool = False
     retired_sites: tuple[str, ...] = ()  # Those of ``pending_sites`` whose awaited key was revoked or replaced.
     awaits_all_members: bool = False  # No sites are known as the witnesses, so any member may hold a later log.
+    has_pending_administrator: bool = False  # Then ``pending_sites`` can also name administrators.
     unconfirmed_senders: tuple[str, ...] = ()  # Only these sites hold revision ``head_revision``, from before 0.5.0.
     has_fork: bool = False  # A site holds another revision ``head_revision``, which a release before 0.5.0 signed.
     # The remaining fields describe the recovery in progress, or else the newest one.

@@ -54,7 +54,8 @@ def _add_missing(status: RecoveryStatus, missing: MissingPromises | None, counte
         missing_site_count=missing.site_count,
         pending_sites=pending_names,
         retired_sites=tuple(sorted(set(map(get_witness_name, set(missing.witness_ids) - enrolled_ids)))),
-        needs_administrator=missing.needs_administrator or not administrator_names.isdisjoint(pending_names),
+        needs_administrator=missing.needs_administrator,
+        has_pending_administrator=not administrator_names.isdisjoint(pending_names),
     )
 
 
@@ -126,7 +127,7 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."
-    kind = "members" if status.awaits_all_members and status.needs_administrator else "sites"
+    kind = "members" if status.has_pending_administrator else "sites"
     sites = f"{status.missing_site_count} more of these {kind}: {format_names(status.pending_sites) or 'none is left'}"
     if status.unconfirmed_senders:
         return (
