@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -26,7 +27,7 @@ HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
 class SimulatedNode:
     """Stands in for ``Peers`` and for the ``time`` module."""
 
-    node_index, majority = 0, 2
+    node_index, majority, round_age_s = 0, 2, math.inf
 
     def __init__(self):
         self.now, self.lost_at, self.available = 0.0, {}, dict.fromkeys(range(3), HEALTHY)

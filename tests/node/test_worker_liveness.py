@@ -77,3 +77,13 @@ async def test_paused_api_worker_is_replaced(tmp_path):
         await wait_for_log(pool.cluster, 0, "worker_silent")
         assert (await pool.administrator.get_head()).message.number == 0
         assert [child for child in children if not child.is_running()] == [worker]
+
+
+@pytest.mark.parametrize("module", ["core_worker", "maintenance_worker"])
+async def test_every_worker_has_a_silence_timeout(monkeypatch, module):
+    async def run_worker(_command, _environment, _may_serve, timeout_s):
+        raise TimeoutError(timeout_s)
+
+    monkeypatch.setattr(supervisor, "_run_worker", run_worker)
+    with pytest.raises(TimeoutError, match=r"^30\.0$"):
+        await supervisor.supervise_worker([f"coframe.node.workers.{module}"], {}, asyncio.Event())

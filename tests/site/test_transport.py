@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from structlog.testing import capture_logs
 
+from coframe.client.connection import BALANCED_ATTEMPT_COUNT
 from coframe.client.credentials import Credentials
 from coframe.client.http_session import TCP_NOTSENT_LOWAT
 from coframe.client.link import MAX_UNSENT_BYTES, Link
@@ -471,6 +472,23 @@ async def test_download_waits_in_a_queue_that_sends_no_interim_replies(pool, nod
     async with PoolClient(credentials, ClientOptions(retry_timeout_s=1e-6)) as client:
         client.connection.idle_timeout_s = 0.1
         assert await client.download_blob(pool.add_blob(DATA[:100])) == DATA[:100]
+
+
+@pytest.mark.parametrize(("node_count", "expected_count"), [(1, 1), (3, BALANCED_ATTEMPT_COUNT)])
+async def test_refusal_behind_a_load_balancer_needs_several_connections(nodes, credentials, node_count, expected_count):
+    transports = []
+
+    async def refuse_commitment(_point, request):
+        transports.append(request.transport)
+        raise RefusalError(Reason.UNAUTHENTICATED, "the signature is invalid")
+
+    nodes[0].on_point, credentials = refuse_commitment, credentials.with_node_urls((nodes[0].url,))
+    message = Commitment(1, ZERO_DIGEST, 0, credentials.name, hash_bytes(DATA), len(DATA), ZERO_DIGEST)
+    async with PoolClient(credentials) as client:
+        client.connection.count_pool_nodes = lambda: node_count
+        with pytest.raises(RefusalError, match="the signature is invalid"):
+            await client.send_commitment(credentials.key.sign_message(message))
+    assert len(set(transports)) == expected_count
 
 
 async def test_client_with_one_address_leaves_a_failing_connection(nodes, credentials):

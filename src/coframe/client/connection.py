@@ -25,6 +25,7 @@ __all__ = ["Attempt", "ClientOptions", "Connection", "Request"]
 RETRY_POLICY = RetryPolicy(0.05 / 1.5, 2.0, growth_factor=1.5, jitter_fraction=0.5)
 FIRST_WARNING_DELAY_S = 5.0
 LASTING_FAILURE_S = 5.0
+BALANCED_ATTEMPT_COUNT = 5  # A load balancer sends all to one node of three in 1 of 81 cases, if it draws at random.
 WARNING_INTERVAL_S = 60.0
 RETURN_DELAY_S = 30.0  # A client that has left its nearest nodes tries them again after this long.
 CLOSED_PORT_ADVICE = (
@@ -132,11 +133,15 @@ class Connection(ClientState):
         return any(not monitor.is_suspected(index) and not monitor.is_avoided(index) for index in self._node_order)
 
     async def run_operation(
-        self, operation: Callable[[Attempt], Awaitable[T]], list_signed: ListSigned[T] = lambda _: ()
+        self,
+        operation: Callable[[Attempt], Awaitable[T]],
+        list_signed: ListSigned[T] = lambda _: (),
+        confirms_refusals: bool = False,
     ) -> T:
         """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason.
 
-        The pool must have signed the messages that ``list_signed`` finds in its result.
+        The pool must have signed the messages that ``list_signed`` finds in its result. With
+        ``confirms_refusals``, a permanent reason needs the word of more than one node.
         """
 
         async def run_with_exchange(attempt: Attempt) -> T:
@@ -146,7 +151,7 @@ class Connection(ClientState):
             return reply
 
         errors: dict[str, RefusalError] = {}
-        signature_failed_at: dict[str, float] = {}
+        refused_at: dict[str, list[float]] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
         self._follow_distances()
@@ -162,15 +167,15 @@ class Connection(ClientState):
             except NearerNodeError:
                 continue
             except NodeSignatureError as error:
-                if self._is_confirmed(attempt.node_url, signature_failed_at):
+                if self._is_confirmed(attempt.node_url, refused_at):
                     self.leave_node(attempt.node_index)
                     raise
                 errors[attempt.node_url] = failure = RefusalError(Reason.NODE_BUSY, str(error))
             except RefusalError as error:
-                if error.reason is Reason.UNAUTHENTICATED:
-                    if self._is_confirmed(attempt.node_url, signature_failed_at):
-                        raise
-                elif not error.reason.is_retryable:
+                needs_confirmation = confirms_refusals or error.reason is Reason.UNAUTHENTICATED
+                if not error.reason.is_retryable and (
+                    not needs_confirmation or self._is_confirmed(attempt.node_url, refused_at)
+                ):
                     raise
                 errors[attempt.node_url] = failure = error
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
@@ -197,15 +202,23 @@ class Connection(ClientState):
             if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
                 await asyncio.sleep(RETRY_POLICY.compute_delay(failure_count))
 
-    def _is_confirmed(self, node_url: str, failed_at: dict[str, float]) -> bool:
-        """Record a wrong signature, which one faulty node or region can cause, and return whether it is the pool's.
+    def _is_confirmed(self, node_url: str, refused_at: dict[str, list[float]]) -> bool:
+        """Record a refusal or a wrong signature, which one faulty node can cause, and return whether it is the pool's.
 
-        ``failed_at`` keeps each node's first such failure. If no other node answers for a while, one node's stands.
+        ``refused_at`` keeps the times of each URL's. If no other node answers for a while, one node's stands.
         """
-        now = time.monotonic()
-        duration_s = now - failed_at.setdefault(node_url, now)
+        (times := refused_at.setdefault(node_url, [])).append(time.monotonic())
         timeout_s = math.inf if self.options.retry_timeout_s is None else self.options.retry_timeout_s
-        return 2 * len(failed_at) > len(self.node_urls) or duration_s >= min(LASTING_FAILURE_S, timeout_s / 2)
+        if times[-1] - times[0] >= min(LASTING_FAILURE_S, timeout_s / 2):
+            return True
+        if len(self.node_urls) == 1 < self.count_pool_nodes():
+            return len(times) >= BALANCED_ATTEMPT_COUNT
+        return 2 * len(refused_at) > len(self.node_urls)
+
+    def count_pool_nodes(self) -> int:
+        """Behind a load balancer, the pool has more nodes than the client has addresses."""
+        chain = self.credentials.trust_root.chain
+        return len(chain.key_set.message.nodes) if chain else len(self.node_urls)
 
     def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
@@ -231,7 +244,9 @@ class Connection(ClientState):
         if isinstance(failure.__cause__, aiohttp.ClientConnectorError):
             self.monitor.suspect_node(node_index)
             return True
-        is_refused_by_node = failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL, Reason.UNAUTHENTICATED)
+        is_refused_by_node = (
+            failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL) or not failure.reason.is_retryable
+        )
         if isinstance(failure, StallError | ProxyLimitError) or is_refused_by_node or node_failure_count >= 2:
             return True
         return failure.__cause__ is None and await self.monitor.detect_failure(node_index)

@@ -357,7 +357,8 @@ class PoolClient:
         return items
 
     async def _request_status(self, operation: Callable[[Attempt], Awaitable[SubmissionStatus]]) -> SubmissionStatus:
-        return await self.connection.run_operation(operation, lambda status: [status.receipt])
+        """A refusal here costs the site its delta, or gives it an offense."""
+        return await self.connection.run_operation(operation, lambda status: [status.receipt], confirms_refusals=True)
 
     async def verify_signatures(self, *messages: Signed[Any] | None) -> None:
         """Raise ``IntegrityError`` and leave the node, unless enough keys that are valid now signed ``messages``."""

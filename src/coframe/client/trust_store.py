@@ -17,6 +17,7 @@ from coframe.storage.record_file import CorruptFileError, read_record, write_rec
 
 TRUST_FILE_NAME = "trust.json"
 TRUST_LOCK_FILE_NAME = ".coframe-trust.lock"
+LOCK_TIMEOUT_S = 0.1  # The caller may be an event loop with an audit in progress, and the holder may be stopped.
 
 logger = structlog.get_logger()
 
@@ -62,11 +63,11 @@ class TrustStore:
                 raise
             self.trust_root = TrustRoot(previous.pool_id, fingerprint).adopt_chain(chain)
         if self.trust_root is not previous and self.directory is not None:
-            with suppress(OSError):  # With read-only credentials or a full disk, each process fetches the chain.
+            with suppress(OSError):  # With read-only credentials, a full disk or a held lock, each process fetches it.
                 self.save_chain(self.directory)
 
     def save_chain(self, directory: Path) -> None:
-        with lock_file(directory / TRUST_LOCK_FILE_NAME):
+        with lock_file(directory / TRUST_LOCK_FILE_NAME, LOCK_TIMEOUT_S):
             self._load_chain()  # Another process may have stored a newer one.
             if self.trust_root.chain is not None:
                 write_record(directory / TRUST_FILE_NAME, self.trust_root.chain)

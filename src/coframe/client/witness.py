@@ -144,14 +144,16 @@ class Witness:
 
         def leave_node(error: Exception, failure_count: int) -> None:
             is_refused = getattr(error, "reason", None) in (Reason.UNAUTHENTICATED, Reason.NOT_FOUND)
-            if not is_refused and failure_count == 1:
+            if not isinstance(error, CoframeError | OSError):
+                logger.error("the pool log is not stored; retrying", cause=repr(error))
+            elif not is_refused and failure_count == 1:
                 logger.warning("the pool log is not stored", cause=str(error))
             self._pool.connection.leave_node(self._pool.connection.node_index)
 
         # In an outage the client has waited between its attempts, and the pool may be about to recover.
         poll_through_outage = partial(retry_operation, poll_log, RetryPolicy(MIN_POLL_INTERVAL_S), UnavailableError)
-        while True:
-            await retry_operation(poll_through_outage, ERROR_RETRY_POLICY, (CoframeError, OSError), leave_node)
+        while True:  # No error ends it: the pool can wait for this witness while the site trains on.
+            await retry_operation(poll_through_outage, ERROR_RETRY_POLICY, Exception, leave_node)
 
     async def _adopt_rotated_key(self) -> bool:
         """The site itself notices a rotation only with its next request, which may wait for this witness."""

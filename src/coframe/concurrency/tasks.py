@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
+from coframe.protocol.errors import CoframeError
+
 K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")
 ResultT = TypeVar("ResultT")
@@ -60,12 +62,12 @@ _RUNNING_TASKS: set[asyncio.Task[Any]] = set()
 
 
 def start_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-    """Start a task that may outlive its waiters. Only a waiter sees its exception."""
+    """Start a task that may outlive its waiters. The loop's exception handler also gets an unexpected error."""
 
     def discard_task(task: asyncio.Task[T]) -> None:
         _RUNNING_TASKS.discard(task)
-        if not task.cancelled():
-            task.exception()
+        if not task.cancelled() and not isinstance(error := task.exception(), CoframeError | OSError | None):
+            task.get_loop().call_exception_handler({"message": "a task failed", "exception": error, "task": task})
 
     task = asyncio.create_task(coroutine)
     _RUNNING_TASKS.add(task)

@@ -11,6 +11,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.rpc import Endpoint, Handler, create_session, send_request, serve_routes
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Message, decode_message
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, select_congestion_control
 
 PATH_PREFIX = "/v4"  # A node before release 0.6.0 serves another prefix, and so counts as lost.
@@ -40,8 +41,13 @@ class ControlClient:
         return send_request(self._session, endpoint, path, message)
 
     async def call(self, node_index: int, path: str, reply_type: type[T], message: Message | None = None) -> T:
+        """A reply that does not decode counts as none."""
         async with self.open_reply(node_index, path, message) as response:
-            return decode_message(await response.read(), reply_type)
+            content = await response.read()
+        try:
+            return decode_message(content, reply_type)
+        except RefusalError as error:
+            raise UnavailableError(f"node {node_index} sent a malformed reply to {path}: {error.message}") from error
 
 
 def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> AbstractAsyncContextManager[None]:

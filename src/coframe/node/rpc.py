@@ -56,7 +56,8 @@ async def send_request(
         ) as response:
             if response.status not in (200, 204):
                 error_type = IntegrityError if response.status == INTEGRITY_STATUS else UnavailableError
-                raise error_type(f"{endpoint.name} failed {path}: {await response.text()}")
+                text = (await response.read()).decode(errors="replace")
+                raise error_type(f"{endpoint.name} failed {path}: {text}")
             yield response
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{endpoint.name} did not answer {path}: {error!r}") from error

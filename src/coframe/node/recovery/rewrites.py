@@ -3,6 +3,7 @@
 import asyncio
 
 from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S
+from coframe.node.recovery.mode import Serving
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import CoframeError
@@ -13,11 +14,19 @@ class RewriteError(CoframeError):
 
 
 async def raise_after_rewrite(ledger: Ledger, view: RoundView) -> None:
-    """End the worker once a recovery has replaced records that it treats as immutable. The supervisor restarts it."""
+    """End the worker once a recovery can replace records that it treats as immutable. The supervisor restarts it.
+
+    A worker that has served has cached slots, sums and results, so any recovery ends it.
+    """
     log, first = ledger.log, ledger.log.state
-    epoch = first.mode.epoch
+    epoch, served = first.mode.epoch, None
     while log.state.rewrite_count == first.rewrite_count:
-        if log.state.mode.epoch != epoch:
+        mode = log.state.mode
+        # The first appointment also changes the epoch. Only a recovery changes the plan.
+        if served is not None and not (isinstance(mode, Serving) and mode.plan == served.plan):
+            break
+        served = mode if isinstance(mode, Serving) else None
+        if mode.epoch != epoch:
             known, checked_epoch = view.state, log.state.mode.epoch
             try:
                 stored = await ledger.get_state()
@@ -29,4 +38,4 @@ async def raise_after_rewrite(ledger: Ledger, view: RoundView) -> None:
             epoch = checked_epoch
         else:
             await log.changes.wait_for_change(FAILOVER_S)
-    raise RewriteError("a recovery has replaced records that this worker has cached")
+    raise RewriteError("a recovery can replace records that this worker has cached")

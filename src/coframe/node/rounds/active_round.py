@@ -101,6 +101,7 @@ class RoundFollower:
         self._changes = Notifier()
         self.checkers = CheckerSelection(runtime.keys, runtime.metadata, view, peers)
         self.active: ActiveRound | None = None
+        self.failed_round_number = 0  # The newest round whose inputs this node has failed to load.
         self.ended_contexts: WeakSet[RoundContext] = WeakSet()
 
     def _is_cross_checked(self) -> bool:
@@ -162,6 +163,7 @@ class RoundFollower:
 
     async def _serve_round(self, state: RoundState) -> bool:
         def log_failure(error: Exception, _: int) -> None:
+            self.failed_round_number = state.round_number
             logger.warning("round_preparation_failed", round=state.round_number, error=str(error))
 
         if self.active is None:

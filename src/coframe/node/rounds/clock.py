@@ -1,17 +1,18 @@
 """Round time: the seconds since the round opened, without those in which no majority of the nodes worked.
 
-Each node counts its own, and adopts a later time from any peer. So a pause or a restart of a minority, even of each
-node in turn, does not stop it. Each also counts at the rate of ``ClockRates``, so a minority's fast clocks do not
-advance it.
+Each node counts its own, and adopts a later time from its peers. So a pause or a restart of a minority, even of each
+node in turn, does not stop it. A minority's word counts only up to the round's age, and each node counts at the rate of
+``ClockRates``. So neither a minority's wrong heartbeats nor its fast clocks advance it.
 """
 
 import asyncio
 import math
 import time
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from contextlib import suppress
 
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S, TICK_S
+from coframe.node.detection.heartbeats import NodeProgress
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
@@ -86,17 +87,26 @@ class RoundClock:
             0.0, self.get_time() - min(self._timer.stall_s, (budget.latest_close_ms - budget.deadline_ms) / 1000)
         )
 
+    def _select_peer_time(self, shared: Sequence[NodeProgress]) -> float:
+        """Return the latest time that a majority has reached, or that one peer has and the round's age allows."""
+        majority = self._peers.majority
+        times_s = [*sorted((item.round_time_ms / 1000 for item in shared), reverse=True), *[0.0] * majority]
+        return max(times_s[majority - 1], min(times_s[0], self._peers.round_age_s))
+
     def _observe_peers(self, elapsed_s: float) -> None:
         peers, timer = self._peers, self._timer
         available = peers.get_available_nodes()
-        for heartbeat in available.values():
-            gap_s = heartbeat.progress.round_time_ms / 1000 - self._time_s
-            if heartbeat.progress.round_number == self._round_number and gap_s > 0:
-                self._time_s += gap_s
-                timer.record_gap(gap_s, self._time_s)
-                # The jump to the peers' time must not use up the sites' time for a failover.
-                if time.monotonic() - self._joined_at < FAILOVER_S and gap_s > TICK_S:
-                    timer.record_disturbance(self._time_s)
+        shared = [
+            heartbeat.progress
+            for index, heartbeat in available.items()
+            if index != peers.node_index and heartbeat.progress.round_number == self._round_number
+        ]
+        if (gap_s := self._select_peer_time(shared) - self._time_s) > 0:
+            self._time_s += gap_s
+            timer.record_gap(gap_s, self._time_s)
+            # The jump to the peers' time must not use up the sites' time for a failover.
+            if time.monotonic() - self._joined_at < FAILOVER_S and gap_s > TICK_S:
+                timer.record_disturbance(self._time_s)
         is_serving = peers.node_index in available and not available[peers.node_index].is_stalled
         serving = {index for index, heartbeat in available.items() if heartbeat.has_api_worker}
         writing = {index for index in serving if available[index].reaches_peer_ports}
@@ -109,11 +119,6 @@ class RoundClock:
             timer.record_abandoned_transfers(node_index, self._time_s)
         self._known_slow_nodes = slow_nodes
         has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_healthy_nodes().values())
-        shared = [
-            heartbeat.progress
-            for index, heartbeat in available.items()
-            if index != peers.node_index and heartbeat.progress.round_number == self._round_number
-        ]
         timer.adopt_upload_credit(max((item.upload_credit_ms for item in shared), default=0) / 1000)
         if is_serving and (has_stall or time.monotonic() - self._transfer_stalled_at < REPORT_LIFETIME_S):
             timer.record_stall(elapsed_s, self._time_s)

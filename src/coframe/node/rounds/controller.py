@@ -26,6 +26,10 @@ from coframe.protocol.rounds import Refusal
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPGRADE_ABORT = Refusal(Reason.ROUND_ABORTED, f"the nodes were upgraded to release {RELEASE} during this round")
+UNREADABLE_INPUTS_ABORT = Refusal(
+    Reason.ROUND_ABORTED,
+    "the nodes could not load the round's inputs; `round_preparation_failed` in their logs has the cause",
+)
 
 logger = structlog.get_logger()
 
@@ -77,10 +81,20 @@ class Controller:
                         await self._adopt_state(await self._ledger.close_round(state, UPGRADE_ABORT))
                 elif (active := self._follower.active) is not None and active.record == state.record:
                     await self._advance_round(state, active)
+                else:
+                    delay_s = state.require_record().deadline_ms / 1000 + SLOW_NODE_EXPIRY_S
+                    if self._should_attempt("unreadable", self._lacks_inputs(state.round_number), delay_s):
+                        await self._adopt_state(await self._ledger.close_round(state, UNREADABLE_INPUTS_ABORT))
             except (CoframeError, OSError) as error:
                 logger.warning("transition_failed", round=state.round_number, phase=state.phase, error=str(error))
             if self._view.state is state:
                 await self._wakeups.wait_for_change(TICK_S)
+
+    def _lacks_inputs(self, round_number: int) -> bool:
+        """Return whether this node has failed to load the round, and no majority runs it. It then has no clock."""
+        replies = self._peers.get_available_nodes().values()
+        running_count = sum(reply.progress.round_number == round_number for reply in replies)
+        return self._follower.failed_round_number == round_number and running_count < self._peers.majority
 
     async def _advance_round(self, state: RoundState, active: ActiveRound) -> None:
         table, now = active.table, active.clock.get_time()

@@ -1,7 +1,6 @@
 """The last step of a round: its report, and the transaction that names it. Also the administrator's abort."""
 
 from collections.abc import Mapping, Sequence
-from functools import partial
 from typing import Any, NamedTuple
 
 import structlog
@@ -169,30 +168,18 @@ async def abort_round(ledger: Ledger, records: Records, round_number: int, admin
     return await ledger.get_result(round_number)
 
 
-async def _store_answers_that_fit(records: Records, slot: Slot) -> Slot:
-    """Return ``slot`` with only the answers whose blobs are durable, because an abort must succeed on full disks."""
-    for index, answer in enumerate(() if slot.is_answered else slot.answers):
-        try:
-            await records.store_inline_answers([answer])
-        except RefusalError as error:
-            if error.reason is not Reason.STORAGE_FULL:
-                raise
-            return replace(slot, answers=slot.answers[:index])
-    return slot
-
-
 async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState, abort: Refusal) -> RoundState | None:
     """Refuse the deltas that have no verdict, and commit the report. Return None if this attempt must be repeated."""
 
     async def refuse_slot(slot: Slot) -> None:
-        await _store_answers_that_fit(records, slot)
+        await records.store_answers_that_fit(slot)
         await ledger.swap_slot(slot, replace(slot, verdict=Verdict(abort), decided_at_ms=get_unix_time_ms()))
 
     slots = await ledger.list_slots(state.round_number)
     if pending := [slot for slot in slots if slot.is_pending]:
         await map_concurrently(refuse_slot, pending, ABORT_CONCURRENCY)
         return None
-    slots = await map_concurrently(partial(_store_answers_that_fit, records), slots, ABORT_CONCURRENCY)
+    slots = await map_concurrently(records.store_answers_that_fit, slots, ABORT_CONCURRENCY)
     submissions, attempts = list_submissions(slots), await ledger.list_attempts(state.round_number)
     private_record, standings = await records.get_private_record(state), await records.get_standings(state)
     review = RoundReview({}, private_record.get_history())

@@ -19,7 +19,7 @@ from coframe.node.detection.heartbeats import HEARTBEAT_PATH, HEARTBEAT_TIMEOUT_
 from coframe.node.rounds.clock_rates import ClockRates
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.health import HealthView
 from coframe.storage.blobs.health import PeerHealth
 
@@ -80,6 +80,10 @@ class Peers:
     def is_full(self) -> bool:
         """Whether full disks explain a false ``has_capacity``. It is also false while the nodes start or are down."""
         return self._lacks_capacity_since is not None and time.monotonic() - self._lacks_capacity_since > FAILOVER_S
+
+    @property
+    def round_age_s(self) -> float:
+        return self._view.round_age_s
 
     def record_activity(self) -> None:
         """A site is sending, or a node's heartbeat has changed or failed. It ends a quiet period at once."""
@@ -251,7 +255,9 @@ class Peers:
             try:
                 async with asyncio.timeout(HEARTBEAT_TIMEOUT_S + link_s):
                     reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat)
-            except (UnavailableError, TimeoutError):
+            except (CoframeError, TimeoutError):
+                reply = None
+            if reply is not None and not reply.has_valid_indices(self.detector.node_count):
                 reply = None
             self._overdue_at[node_index] = time.monotonic() + 3 * HEARTBEAT_INTERVAL_S + link_s
             self._record_times(node_index, reply, sent_at)

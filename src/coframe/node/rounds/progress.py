@@ -8,7 +8,7 @@ from typing import TypeVar
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.protocol.encoding import Count, Message
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.health import HealthView
 
 ROUND_TIMES_PATH = "/round-times"
@@ -47,7 +47,7 @@ async def fetch_routing(control: ControlClient, node_index: int, known: Routing 
 
 
 async def _wait_for_reply(call: Awaitable[T], expected_wait_s: float = 0) -> T | None:
-    with suppress(UnavailableError, TimeoutError):
+    with suppress(CoframeError, TimeoutError):
         async with asyncio.timeout(expected_wait_s + FAILURE_TIMEOUT_S):
             return await call
     return None

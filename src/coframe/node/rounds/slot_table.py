@@ -110,10 +110,17 @@ class SlotTable:
                 observe_verdict(self.slots[participant])
 
     async def record_verdict(
-        self, slot: Slot, verdict: Verdict, attestation: Signed[VerdictDigest] | UnsetType = UNSET
+        self,
+        slot: Slot,
+        verdict: Verdict,
+        attestation: Signed[VerdictDigest] | UnsetType = UNSET,
+        durable: Slot | None = None,
     ) -> None:
-        """Write ``verdict`` unless the slot has changed. A slot with a verdict never changes again."""
-        decided = replace(slot, verdict=verdict, decided_at_ms=get_unix_time_ms(), attestation=attestation)
+        """Write ``verdict`` unless the slot has changed. A slot with a verdict never changes again.
+
+        ``durable`` is ``slot`` without the answers that have no blob.
+        """
+        decided = replace(durable or slot, verdict=verdict, decided_at_ms=get_unix_time_ms(), attestation=attestation)
         if await self._ledger.swap_slot(slot, decided):
             reach_crash_point(CrashPoint.AFTER_VERDICT_RECORDED)
             self.adopt_slots([decided])

@@ -32,6 +32,7 @@ KEY_WITHDRAWN = Refusal(
 AUDIT_INTERRUPTED = Refusal(
     Reason.EVALUATION_FAILED, "all nodes restarted during the audit, and may have lost an answer; this is no offense"
 )
+ANSWER_NOT_STORED = Refusal(Reason.EVALUATION_FAILED, "the nodes' disks had no room for an answer; this is no offense")
 
 Confirmation = tuple[Refusal, Signed[VerdictDigest]]
 
@@ -73,8 +74,9 @@ class TimeoutRecorder:
                 refusal, attestation = confirmation
             elif slot.participant in replies and not is_overdue:
                 return
-            await self._records.store_inline_answers(slot.answers)
-            await active.table.record_verdict(slot, Verdict(refusal), attestation)
+            if (durable := await self._records.store_answers_that_fit(slot)) != slot:
+                refusal, attestation = ANSWER_NOT_STORED, UNSET
+            await active.table.record_verdict(slot, Verdict(refusal), attestation, durable)
 
         await asyncio.gather(*(record_timeout(slot, refusal) for slot, refusal in timed_out))
 

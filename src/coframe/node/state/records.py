@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from coframe.concurrency.duty_cycle import DutyCycle
 from coframe.concurrency.tasks import TaskCache
 from coframe.formats import get_round_format
-from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Message, decode_message, encode_message
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
@@ -72,6 +73,18 @@ class Records:
                 await self._blobs.put(answer, content)
 
         await await_all(map(store_answer, answers))
+
+    async def store_answers_that_fit(self, slot: Slot) -> Slot:
+        """Return ``slot`` with only the answers whose blobs are durable, because a round must end on full disks."""
+        for index, answer in enumerate(() if slot.is_answered else slot.answers):
+            try:
+                await self.store_inline_answers([answer])
+            except RefusalError as error:
+                if error.reason is not Reason.STORAGE_FULL:
+                    raise
+                signatures = slot.answer_signatures and slot.answer_signatures[:index]
+                return replace(slot, answers=slot.answers[:index], answer_signatures=signatures)
+        return slot
 
     async def get_config(self, blob: BlobRef) -> PoolConfig:
         return await self._configs.get_result(blob, lambda: self.read_message(blob, PoolConfig))

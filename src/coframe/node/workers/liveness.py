@@ -11,6 +11,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 
 HEARTBEAT_DESCRIPTOR_VARIABLE = "COFRAME_WORKER_HEARTBEAT_DESCRIPTOR"
 SILENCE_TIMEOUT_S = 1.5 * FAILURE_TIMEOUT_S
+LONG_SILENCE_TIMEOUT_S = 10 * SILENCE_TIMEOUT_S  # For a worker whose restart discards a round's or a repair's work.
 # A worker that computes, or waits for a core or the disk, may only be starved. Its silence counts this much less.
 BUSY_TIMEOUT_FACTOR = 20
 BUSY_STATUSES = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)

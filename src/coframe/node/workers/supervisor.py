@@ -29,6 +29,7 @@ from coframe.node.state.node_set import START_ID_VARIABLE
 from coframe.node.workers.liveness import (
     BUSY_TIMEOUT_FACTOR,
     HEARTBEAT_DESCRIPTOR_VARIABLE,
+    LONG_SILENCE_TIMEOUT_S,
     SILENCE_TIMEOUT_S,
     HeartbeatPipe,
 )
@@ -103,9 +104,9 @@ async def _run_worker(
 
 
 async def supervise_worker(command: list[str], environment: dict[str, str], may_serve: asyncio.Event) -> NoReturn:
-    """Restart the worker when it exits. Also restart a silent API worker, whose connections would stay open."""
+    """Restart the worker when it exits or is silent. That is urgent for an API worker, whose connections stay open."""
     failure_count = silence_count = 0
-    initial_timeout_s = SILENCE_TIMEOUT_S if command[0] == API_WORKER_MODULE else math.inf
+    initial_timeout_s = SILENCE_TIMEOUT_S if command[0] == API_WORKER_MODULE else LONG_SILENCE_TIMEOUT_S
     while True:
         # If the silence has a cause outside the worker, the timeout soon exceeds its duration.
         timeout_s = initial_timeout_s * 2**silence_count
