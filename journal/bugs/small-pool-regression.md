@@ -6,7 +6,8 @@
 - **Fix, in format version 4:** the narrow standard error applies after 16 revisions without a new best one, and reverts no longer release the best revision. On
   [new seeds](../version4-combining.md#the-check-of-the-result), the last 1-step ratio falls from 0.58 to 0.49 on average, and on split 3 from 0.54 to 0.46.
 - **Fix, in format version 5:** the standard error excuses at most `regression_limit`; see below.
-- **Open:** one withheld episode does not show every rise on another episode, whatever the rule.
+- **Fix, in format version 6** (known 20 of 0.5.0): [the sites object](../site-objections.md) to a loss on their own held-out episodes.
+- **Open:** sites with fewer than 8 episodes hold none out, and one withheld episode does not show every rise on another. `tests/aggregation/test_site_votes.py::test_pool_limits_a_loss_that_the_withheld_episodes_do_not_show` has both cases.
 - **Tests:** `test_small_pool_returns_to_its_best_revision_once_that_is_stale` in `tests/aggregation/test_version4_rounds.py`, which is expected to fail for version 3 in
   `tests/known_issues/test_format3_combining.py`. Version 5 has `tests/known_issues/test_learning.py::test_small_pool_publishes_no_revision_beyond_the_regression_limit`:
   without the fix, published revisions get 0.12 worse than the genesis, with a limit of 0.05.

@@ -137,6 +137,8 @@ def test_recovery_ends_each_worker_that_has_served():
 
     patches = [(SlotTransitions, "pin_commitment", record_process), IGNORE_CHECKER]
     world = World(1, len(REGIONS))
-    run_patched_round(patches, world, site_count=1, policy=LONG_POLICY, run_site=lose_slots)
+    scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, LONG_POLICY, (Behavior.HONEST,), (), regions=REGIONS)
+    with replace_attributes(patches):
+        assert run_round(world, scenario, 30, lose_slots)[2] is None
     assert sum(event.name == "worker_exited" for event in world.trace) == 2 * len(REGIONS)
     assert survivors == [False]

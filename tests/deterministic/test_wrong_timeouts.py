@@ -1,6 +1,7 @@
 """One region's timer is wrong. No honest site may get an offense from it, and a silent one still must."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from coframe.client.transport import PoolClient
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds import offenses
 from coframe.node.rounds.clock import RoundClock
+from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timeouts import TimeoutRecorder
 from coframe.node.rounds.timer import RoundTimer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -94,6 +96,7 @@ def test_timeout_that_one_region_writes_alone_is_no_offense(monkeypatch, reason,
 
 @pytest.mark.parametrize("is_reverted", [False, True])
 def test_round_time_that_one_region_advances_costs_no_allowance(monkeypatch, is_reverted):
+    monkeypatch.setattr(Peers, "round_age_s", math.inf)  # As after an outage, the age does not limit the wrong time.
     if is_reverted:
         monkeypatch.setattr(RoundTimer, "has_measured_audit", lambda *_: True)
     reports = run_wrong_timer(monkeypatch, None)

@@ -478,15 +478,16 @@ async def test_download_waits_in_a_queue_that_sends_no_interim_replies(pool, nod
 async def test_refusal_behind_a_load_balancer_needs_several_connections(nodes, credentials, node_count, expected_count):
     transports = []
 
-    async def refuse_commitment(_point, request):
-        transports.append(request.transport)
-        raise RefusalError(Reason.UNAUTHENTICATED, "the signature is invalid")
+    async def refuse_commitment(point, request):
+        if point == "commitment":
+            transports.append(request.transport)
+            raise RefusalError(Reason.LATE, "the round has closed")
 
     nodes[0].on_point, credentials = refuse_commitment, credentials.with_node_urls((nodes[0].url,))
     message = Commitment(1, ZERO_DIGEST, 0, credentials.name, hash_bytes(DATA), len(DATA), ZERO_DIGEST)
     async with PoolClient(credentials) as client:
         client.connection.count_pool_nodes = lambda: node_count
-        with pytest.raises(RefusalError, match="the signature is invalid"):
+        with pytest.raises(RefusalError, match="the round has closed"):
             await client.send_commitment(credentials.key.sign_message(message))
     assert len(set(transports)) == expected_count
 

@@ -172,7 +172,9 @@ class Connection(ClientState):
                     raise
                 errors[attempt.node_url] = failure = RefusalError(Reason.NODE_BUSY, str(error))
             except RefusalError as error:
-                needs_confirmation = confirms_refusals or error.reason is Reason.UNAUTHENTICATED
+                # A site passes on a hash mismatch only if its own hash of the payload confirms it.
+                is_costly = confirms_refusals and error.reason is not Reason.PAYLOAD_HASH_MISMATCH
+                needs_confirmation = is_costly or error.reason is Reason.UNAUTHENTICATED
                 if not error.reason.is_retryable and (
                     not needs_confirmation or self._is_confirmed(attempt.node_url, refused_at)
                 ):

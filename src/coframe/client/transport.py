@@ -171,7 +171,11 @@ class PoolClient:
                     return status
                 offset = status.answer_offset or 0
             is_retry = True
-            return await upload.send_remainder(attempt, offset)
+            try:
+                return await upload.send_remainder(attempt, offset)
+            except RefusalError as error:  # The next node must judge the same answer, and not only report its status.
+                is_retry = error.reason.is_retryable or error.reason is Reason.UNAUTHENTICATED
+                raise
 
         return await self._request_status(send_while_open)
 

@@ -69,7 +69,8 @@ class SlotTable:
         now = time.monotonic()
         for slot in slots:
             participant = slot.participant
-            if participant in self.slots and self.slots[participant].progress >= slot.progress:
+            known = self.slots.get(participant)
+            if known and (known.verdict or (slot.verdict is None and known.progress >= slot.progress)):
                 continue
             if (defect := self._find_defect(slot)) is not None:
                 logger.error("slot_ignored", round=self.round_number, participant=participant, cause=defect)

@@ -238,8 +238,8 @@ class Slot(Message, frozen=True):
 
     @property
     def progress(self) -> int:
-        """Increases with every write to the slot, also if its verdict omits answers that full disks refused."""
-        return self.is_saved + (len(self.answers) if self.verdict is None else EXCHANGE_COUNT + 1)
+        """Increases with every write to the slot, but for a verdict that omits answers which full disks refused."""
+        return self.is_saved + len(self.answers) + (self.verdict is not None)
 
     @property
     def is_accepted(self) -> bool:

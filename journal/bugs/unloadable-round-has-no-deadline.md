@@ -1,0 +1,13 @@
+# A round whose inputs did not load had no deadline
+
+**ID:** review 9 of 0.5.0. **Found by:** a model reviewing the design.
+
+**How it showed.** Sites got receipts and no verdict until an administrator aborted the round.
+
+**Cause.** The round's clock starts only once a node has loaded the inputs, and the node retried for ever.
+
+**Fix.** A node that has failed to load them aborts the round 30 s after its deadline, unless a majority runs it. The message names the log event with the cause, and no site gets an offense.
+
+**Test.** `tests/deterministic/test_wrong_replies.py::test_round_ends_although_nodes_cannot_load_its_inputs`
+
+**Cost.** While the fault lasts, sites train for rounds that are aborted. An unreadable roster or previous report also blocks the abort's own report.
