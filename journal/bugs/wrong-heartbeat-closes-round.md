@@ -11,7 +11,7 @@
 | Option | Verdict |
 |---|---|
 | Only a majority's time | A node that restarts while a third is down has one peer, and would begin the round's time again. |
-| Only up to the age | A node whose own clocks stood still could never catch up. |
+| Only up to the age | A node whose own clocks stood still could never catch up. An existing test showed that for one stopped clock, so the age is the larger of the monotonic and the wall clock's. |
 | **Either** | Chosen. A wrong peer can at most take back the time of an earlier outage of the majority. |
 
 **Test.** `tests/deterministic/test_wrong_replies.py::test_wrong_heartbeats_of_one_node_cost_no_site_its_delta[late time]`

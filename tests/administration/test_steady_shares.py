@@ -6,6 +6,7 @@ import json
 import shutil
 import time
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -15,10 +16,12 @@ from msgspec.structs import replace
 from coframe.admin.backup import Backup, _fetch_manifest, _save_blobs
 from coframe.admin.restored_blobs import BlobPlacement
 from coframe.aggregation.definition import PoolDefinition
+from coframe.client.transport import PoolClient
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.retention_window import RetentionWindow, build_retention_window
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import Bundle, get_blob_path
@@ -133,6 +136,24 @@ def test_replay_matches_from_any_round(pool: BlockingPool, reports: dict[int, Ro
 def test_site_replays_its_own_verdicts(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
     summary = json.loads(invoke_command("replay", "--credentials", pool.sites["east"].store.directory, "--json"))
     assert summary["head_hash"] == hash_message(reports[6].revision)
+
+
+@pytest.mark.parametrize("wrong_node_count", [1, 2])
+def test_site_replay_fails_only_if_a_majority_sends_wrong_extracts(
+    pool: BlockingPool, monkeypatch: pytest.MonkeyPatch, wrong_node_count: int
+) -> None:
+    get_extract, node_indices = PoolClient.get_report_extract, []
+
+    async def get_wrong_extract(client: PoolClient, round_number: int) -> ReportExtract:
+        extract = await get_extract(client, round_number)
+        node_indices.append(client.connection.node_index)
+        is_wrong = node_indices[-1] in list(dict.fromkeys(node_indices))[:wrong_node_count]
+        return replace(extract, secret="0" * 64) if is_wrong else extract
+
+    monkeypatch.setattr(PoolClient, "get_report_extract", get_wrong_extract)
+    with pytest.raises(IntegrityError, match="round secret") if wrong_node_count > 1 else nullcontext():
+        invoke_command("replay", "--credentials", pool.sites["east"].store.directory, "--first-round", 6)
+    assert len(set(node_indices)) == 2
 
 
 def test_backup_has_the_references(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import structlog
 from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
@@ -27,6 +28,8 @@ from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_dis
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
 from coframe.replay.verification import ReplaySummary, replay_live_history, summarize_history
+
+logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -136,7 +139,7 @@ class MemberReplay:
         if site is None:
             summary = await replay_live_history(client, self.recomputer, history, on_progress, self.authority_cache)
         else:
-            summary = await site.replay_history(self.recomputer, history, last_round is None, on_progress)
+            summary = await self._replay_site(site, history, last_round is None, on_progress)
         cosignatures = await self.expectations.check_replay(client, history, summary)
         if role == Role.AUDITOR:
             cosignatures.append(await cosign_head(client, self.directory, history, summary))
@@ -145,3 +148,17 @@ class MemberReplay:
             trusted = [item for item in cosignatures if not required_keys or item.public_key in required_keys]
             summary = replace(summary, unchecked=(*summary.unchecked, *list_uncosigned_rounds(summary, trusted)))
         return record_cosignatures(summary, cosignatures)
+
+    async def _replay_site(
+        self, site: SiteReplay, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None
+    ) -> ReplaySummary:
+        """A site's extracts are not signed, so a difference stands only once a majority of the nodes has given one."""
+        connection = self.client.connection
+        for _ in range(len(connection.node_urls) // 2):
+            try:
+                return await site.copy().replay_history(self.recomputer, history, is_complete, on_progress)
+            except IntegrityError as error:
+                node_url = connection.node_urls[connection.node_index]
+                logger.warning("repeating the replay with another node", node=node_url, cause=str(error))
+                connection.leave_node(connection.node_index)
+        return await site.replay_history(self.recomputer, history, is_complete, on_progress)

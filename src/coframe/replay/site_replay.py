@@ -1,6 +1,7 @@
 """A site's replay. It reads only its own extract of each report, unless a round has open deltas."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from copy import deepcopy
 from functools import partial
 from pathlib import Path
 
@@ -56,6 +57,10 @@ class SiteReplay:
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
         self._redacted_count = self._deleted_round_count = self._withheld_count = 0
         self._has_timed_out = False
+
+    def copy(self) -> "SiteReplay":
+        """Return a replay of the same stored state. Reading it again could give receipts after the history's end."""
+        return deepcopy(self, {id(self._client): self._client})
 
     async def replay_history(
         self, recomputer: Recomputer, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None

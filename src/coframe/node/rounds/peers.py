@@ -83,7 +83,8 @@ class Peers:
 
     @property
     def round_age_s(self) -> float:
-        return self._view.round_age_s
+        """By whichever of this node's two clocks gives more, since one may have stopped."""
+        return max(self._view.round_age_s, self._view.wall_age_s)
 
     def record_activity(self) -> None:
         """A site is sending, or a node's heartbeat has changed or failed. It ends a quiet period at once."""

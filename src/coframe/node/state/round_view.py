@@ -43,11 +43,15 @@ class RoundView:
         return cls(ledger, await retry_operation(ledger.get_state, RetryPolicy(RETRY_DELAY_S), UnavailableError))
 
     @property
+    def wall_age_s(self) -> float:
+        return (get_unix_time_ms() - self.state.opened_at_ms) / 1000
+
+    @property
     def round_age_s(self) -> float:
         """The time since the newest round opened. What this process or a peer saw bounds the wall clocks' error."""
-        now, wall_age_s = time.monotonic(), (get_unix_time_ms() - self.state.opened_at_ms) / 1000
+        now = time.monotonic()
         # One peer overrules the wall clock, but only a majority or a measured rate overrules the monotonic clock.
-        wall_age_s = min(wall_age_s, now - self._get_unseen_time(*self._peer_unseen_at))
+        wall_age_s = min(self.wall_age_s, now - self._get_unseen_time(*self._peer_unseen_at))
         return min(max(wall_age_s, now - self.round_seen_at - self._clock_excess_s), self.max_round_age_s)
 
     @property
