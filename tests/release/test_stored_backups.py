@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin import key_changes
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.cli.pool import upgrade
@@ -22,7 +23,7 @@ from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH
-from coframe.protocol.signatures import SigningKey
+from coframe.protocol.signatures import Signer, SigningKey
 from tests.release.stored_pool import run_old_node, run_old_site
 from tests.release.upgraded_pool import open_archive
 from tests.support.commands import invoke_command
@@ -100,9 +101,14 @@ async def test_upgrade_that_interrupts_a_recovery_prints_the_root_that_the_site_
             await is_released.wait()
         return await exchange_report(witness, wait_ms)
 
+    async def sign_first_root(_, root):
+        shared_key = NodeDirectory(pool.directory / "pool/node-0").load_secrets().get_shared_key()
+        return Signer(shared_key).sign_message(root)
+
     await lose_old_round(pool)
     monkeypatch.setattr(Witness, "_exchange_report", pause_after_headers)
-    # The command's inspection is refused during a recovery, so this one stands for one that precedes it.
+    # A recovery refuses the command's inspection and the root's signature, so these stand for ones that precede it.
+    monkeypatch.setattr(key_changes, "_sign_first_root", sign_first_root)
     monkeypatch.setattr(upgrade, "find_outdated_programs", AsyncMock(return_value=OutdatedPrograms()))
     await pool.upgrade_site()
     async with pool.run_node():
