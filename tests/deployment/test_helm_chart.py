@@ -91,6 +91,26 @@ def test_each_node_of_a_region_has_a_service_with_its_five_ports():
     assert YAML(typ="safe").load(CHART / "Chart.yaml")["appVersion"] == RELEASE
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chart-regions: the anti-affinity covers one release")
+def test_nodes_0_and_3_of_one_region_avoid_each_others_machine():
+    first, second = (
+        next(item for item in YAML(typ="safe").load_all(result.stdout) if item["kind"] == "StatefulSet")["spec"][
+            "template"
+        ]
+        for index in (0, 3)
+        if (result := run_template(f"eu-{index}", str(CHART), f"--set=image=x,nodes.count=1,nodes.firstIndex={index}"))
+    )
+    (rule,) = first["spec"]["affinity"]["podAntiAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"]
+    assert rule["labelSelector"]["matchLabels"].items() <= second["metadata"]["labels"].items()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chart-rolling-update: it ignores a node that is down")
+def test_update_restarts_no_node_while_another_is_down():
+    """Under ``Parallel``, a rolling update waits only for the pods with higher ordinals."""
+    nodes = render_documented_release("east")["StatefulSet", "east-node"]["spec"]
+    assert nodes["podManagementPolicy"] != "Parallel" or nodes.get("updateStrategy") == {"type": "OnDelete"}
+
+
 @pytest.mark.parametrize(
     ("settings", "expected_message"),
     [
@@ -133,6 +153,8 @@ async def test_rendered_nodes_and_site_publish_a_round(tmp_path):
         options = "-c", pool_directory / "admin", "--json", "--output-directory", tmp_path / "invitations"
         (entry,) = json.loads(await asyncio.to_thread(invoke_command, "pool", "enroll", "north", *options))
         invitation_path = Path(entry["invitation"]).rename(site.directory / "invitation/invitation.json")
+        assert site.start_container(site.init_container).wait() == 0
+        (site.working_directory / "joined").unlink()  # As if the pod had ended just before it wrote this file.
         assert site.start_container(site.init_container).wait() == 0
         invitation_path.unlink()
         assert site.start_container(site.init_container).wait() == 0

@@ -37,7 +37,14 @@ spec:
         {{- end }}
       initContainers:
         - name: join
-          command: [sh, -c, '[ -e joined ] || { coframe site join "$@" && touch joined && sync joined .; }', sh]
+          # An interrupted join may have written site.toml. A repeated one then takes no option that the file has.
+          command:
+            - sh
+            - -c
+            - >-
+              [ ! -e site/site.toml ] || set -- "$1" "$2";
+              [ -e joined ] || { coframe site join "$@" && touch joined && sync joined .; }
+            - sh
           args:
             - /invitation/invitation.json
             - --directory=site
