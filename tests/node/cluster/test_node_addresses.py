@@ -50,7 +50,10 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
     [
         True,
         pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=UnavailableError, reason="it knows no running node")
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=UnavailableError, reason="sites-miss-new-addresses: it knows no running node"
+            ),
         ),
     ],
 )

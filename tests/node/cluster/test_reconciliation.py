@@ -390,7 +390,10 @@ async def test_suspension_in_the_newest_round_is_recovered(pool):
     [
         True,
         pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="no copy of the weights exists", raises=AssertionError)
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="restore-limits: no copy of the weights exists", raises=AssertionError
+            ),
         ),
     ],
 )
