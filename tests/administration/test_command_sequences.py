@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import re
 from pathlib import Path
 
 import pytest
@@ -16,12 +17,14 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.recovery.entry_content import SIGNED_CHANGE_BLOCK_SIZE
 from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
-from coframe.node.settings import read_node_set
+from coframe.node.settings import NodeOptions, read_node_set
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.replay.verification import replay_pool
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.work_directory import UNCONVERTED_WEIGHTS_FILE_NAME
+from coframe.storage.blobs.archive import format_round_prefix
+from coframe.storage.blobs.options import StorageOptions
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
 from tests.support.definitions import MODEL
 from tests.support.pool import PoolFixture
@@ -145,3 +148,42 @@ async def test_abort_names_a_recovery_instead_of_trusting_the_disks(pool_path, m
         async with LocalCluster(pool_path):
             with pytest.raises(CoframeError, match="The pool is read-only"):
                 await pool.run_command("abort")
+
+
+async def test_trial_restore_deletes_nothing_that_the_original_pool_has_archived(pool_path, tmp_path):
+    ((archive_path := tmp_path / "archive") / "v1").mkdir(parents=True)
+    storage = StorageOptions(archive_url=str(archive_path), retention_round_count=2)
+
+    def list_submissions(round_number: int) -> list[Path]:
+        return list((archive_path / format_round_prefix(round_number) / "submission").glob("[0-9a-f]*"))
+
+    async def wait_for_archive(round_number: int, has_submissions: bool) -> None:
+        async def has_expected_objects() -> bool:
+            return bool(list_submissions(round_number)) == has_submissions
+
+        await wait_until(has_expected_objects)
+
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+    async with PoolFixture(pool_path, 1, quorum=1, options=options) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            for round_number in (1, 2):
+                await pool.run_round(round_number)
+                await wait_for_archive(round_number, True)
+            await write_backup(pool.administrator, pool_path.with_name("backup"))
+        archived_paths = list_submissions(1)
+        async with restore_cluster(pool) as cluster:
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(cluster.directory, "revoke", "a")
+            await pool.enroll_sites("new")
+            for round_number in (3, 4, 5):
+                await pool.run_round(round_number, ["new"])
+                await wait_for_archive(round_number, True)
+            await wait_for_archive(3, False)
+            assert all(path.exists() for path in archived_paths)
+            (marker,) = set(
+                re.findall(r"v1/markers/owner-\w+", await run_command(cluster.directory, "status", "--json"))
+            )
+            (archive_path / marker).touch()
+            await pool.run_round(6, ["new"])
+            await wait_for_archive(1, False)

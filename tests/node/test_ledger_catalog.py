@@ -94,6 +94,7 @@ async def test_nothing_expires_until_every_node_has_published_its_retention(coun
         blobs = Mock(
             peers=Mock(node_index=index, node_count=3),
             options=Mock(archive_url="", retention_round_count=counts[index]),
+            archive=None,
         )
         catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))

@@ -41,6 +41,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.archive import MARKER_PREFIX
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
 
@@ -56,6 +57,7 @@ class LedgerCatalog:
         self._blobs = blobs
         self._records = Records(self._ledger, blobs)
         self._progress: tuple[object, PoolProgress] | None = None
+        self._owner_marker: str | None = None  # The one that the archive was seen to have.
         self._references = ReferenceReader(self._ledger, blobs)
 
     async def _exchange_retention(self, ended_round_number: int) -> int:
@@ -132,7 +134,26 @@ class LedgerCatalog:
             may_evict=may_evict,
             archive_conflict=archive_conflict,
         )
-        return await self._add_references(progress)
+        return await self._add_references(await self._add_shared_round(progress))
+
+    async def _add_shared_round(self, progress: PoolProgress) -> PoolProgress:
+        """A trial restore resumes with a discontinuity, and has the archive of a pool that is still running."""
+        if (archive := self._blobs.archive) is None or not progress.retention_round_count:
+            return progress
+        if not (discontinuities := (await self._ledger.log.refresh()).tail.discontinuities):
+            return progress
+        discontinuity = discontinuities[-1].message
+        if (marker := f"owner-{discontinuity.epoch.nonce[:16]}") != self._owner_marker:
+            with suppress(RefusalError):
+                self._owner_marker = marker if marker in await archive.list_markers() else None
+        if marker == self._owner_marker or not discontinuity.round_number:
+            return progress
+        advice = (
+            f"the archive keeps the expired deltas of rounds 1 to {discontinuity.round_number}, since this pool has "
+            "abandoned its sites and may be a trial restore; if no other pool uses the archive, create the empty "
+            f"object {MARKER_PREFIX}/{marker} in it"
+        )
+        return replace(progress, shared_round=discontinuity.round_number, sharing_advice=advice)
 
     async def _add_references(self, progress: PoolProgress) -> PoolProgress:
         """A report that cannot be read postpones the deletion or the eviction that depends on it."""

@@ -248,7 +248,9 @@ class Maintenance:
 
     async def _report_status(self, checked_at_ms: int) -> MaintenanceStatus:
         checks, generation = self._checks.pending.values(), self._store.peers.generation
-        archive_conflict = self._progress.archive_conflict if self._progress else None
+        archive_conflict = (
+            (self._progress.archive_conflict or self._progress.sharing_advice) if self._progress else None
+        )
         status = MaintenanceStatus(
             checked_at_ms=checked_at_ms,
             is_repair_complete=all(check.is_repaired for check in checks),
@@ -670,8 +672,10 @@ class Maintenance:
     ) -> None:
         round_number = ended.round_number
         # A slow transfer is followed by another check, which must not start the same deletions again.
-        must_purge = ended.is_expired and (
-            round_number not in self._purged_rounds or bool(archived_blobs - ended.needed_blobs)
+        must_purge = (
+            ended.is_expired
+            and round_number > ended.progress.shared_round
+            and (round_number not in self._purged_rounds or bool(archived_blobs - ended.needed_blobs))
         )
 
         async def transfer_blobs() -> None:

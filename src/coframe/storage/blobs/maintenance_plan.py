@@ -26,6 +26,8 @@ class PoolProgress:
     next_references: frozenset[BlobRef] = frozenset()  # Of the next round's fills. Only a lack of space evicts them.
     may_evict: bool = True  # A node without the archive cannot read an evicted blob.
     archive_conflict: str | None = None  # Names a node that has published another archive than this one.
+    shared_round: int = 0  # Another copy of the pool may need the archived blobs of the rounds up to this one.
+    sharing_advice: str | None = None  # How the operator confirms that none does.
 
     @property
     def is_provisional(self) -> bool:
@@ -53,6 +55,7 @@ def list_changed_rounds(previous: PoolProgress, progress: PoolProgress, local_ro
         rounds += [0] if local_round_count is None else [0, round_number - local_round_count]
     counts = previous.window.expired_round, progress.window.expired_round
     rounds += range(min(counts) + 1, max(counts) + 1)
+    rounds += range(progress.shared_round + 1, min(previous.shared_round, progress.window.expired_round) + 1)
     released_blobs = previous.window.references - progress.window.references
     released_blobs |= previous.undeleted.references - progress.undeleted.references
     rounds += {blob.round_number for blob in released_blobs | previous.next_references - progress.next_references}
