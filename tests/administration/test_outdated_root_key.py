@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.pki import create_successor
 from coframe.admin.pool_directory import load_authorities
 from coframe.admin.root_key import RootKeyFile
 from coframe.protocol.errors import CoframeError
@@ -80,3 +81,29 @@ async def test_restore_takes_a_rotated_api_authority_from_the_key_set(pool, tmp_
     assert load_authorities(pool.directory).api.certificate == expected
     assert not pool.root_key_path.exists()
     assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_restore_accepts_the_logs_of_keys_that_an_unsent_rotation_revoked(pool, tmp_path):
+    await pool.run_round(1)
+    file = RootKeyFile(tmp_path / "offline/admin/root-key.json")
+    change = KeySetChange({0: PrivateKeys.generate().public_keys})
+    file.save_record(replace(file.record, chain=build_next_chain(file.record.chain, file.get_first_keys(), change)))
+    await restore_offline_copy(pool, tmp_path)
+    assert (await pool.run_json_command("reconcile", "--wait-s", 30))["head_revision"] == 1
+
+
+async def test_restore_accepts_no_log_of_a_key_whose_revocation_the_administrator_has_logged(pool, tmp_path):
+    (stolen_key,) = list_node_keys(await pool.run_json_command("keys"))
+    await pool.run_command("rotate-node-key")
+    shutil.copytree(pool.admin_directory, tmp_path / "offline/admin", dirs_exist_ok=True)
+    await restore_offline_copy(pool, tmp_path)
+    await pool.run_command("reconcile")
+    assert stolen_key not in RootKeyFile(pool.root_key_path).record.chain.key_set.message.recovery_keys
+
+
+async def test_restored_node_is_certified_after_an_interrupted_rotation_of_the_api_authority(pool, tmp_path):
+    authorities = load_authorities(tmp_path / "offline")
+    authorities._replace(api=create_successor(authorities.api)).save(tmp_path / "offline")
+    await restore_offline_copy(pool, tmp_path)
+    await pool.run_command("reconcile")
+    assert (await pool.run_round(1))[0].revision == 1

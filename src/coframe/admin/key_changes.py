@@ -12,6 +12,7 @@ import msgspec
 
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
+from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.protocol.administration import ADOPTIONS_PATH, Adoption, ChangeProof, hash_members
 from coframe.protocol.encoding import encode_message, hash_message
@@ -30,6 +31,7 @@ from coframe.protocol.key_changes import (
     merge_chains,
 )
 from coframe.protocol.key_offers import is_offer_authentic
+from coframe.protocol.members import Role
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
 from coframe.protocol.trust import (
@@ -124,9 +126,19 @@ class RootSession:
             change,
             revoked_offers=revoked_offers,
             is_recovering=self.status.is_recovering,
+            is_previous_unlogged=self.status.is_recovering and not self._has_logged_key_set(),
             min_number=(self._file.record.chain or self.chain).key_set.message.number + 1,
         )
         return await self._send_chain(build_next_chain(self.chain, self.root_keys, change, next_keys), next_keys)
+
+    def _has_logged_key_set(self) -> bool:
+        """Otherwise the keys that ``chain`` has revoked may have signed the sites' logs.
+
+        Its command may have been interrupted, or have left too few regions to sign another head.
+        """
+        directory = self._client.credentials.directory
+        entries = LogFile(directory, Role.ADMINISTRATOR).read_log().entries if directory else ()
+        return bool(entries) and entries[-1].key_version >= self.chain.key_set.message.data_key_version
 
     async def merge_member_chains(self) -> None:
         """Continue each key set that a member holds, and that the root key's file lacked when it signed ``chain``."""

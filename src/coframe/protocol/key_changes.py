@@ -77,6 +77,7 @@ class KeySetChange:
     root_request_signatures: tuple[str, ...] | None = None
     checkpoint: Checkpoint | UnsetType = UNSET
     is_recovering: bool = False
+    is_previous_unlogged: bool = False  # No log may have an entry of the previous key set.
     anchor_hash: str | None = None
     min_number: int = 0  # Of the key set. The root has signed lower ones for another copy of the pool.
 
@@ -129,6 +130,9 @@ def _sign_key_set(
     }
     # The first key set of a pool that is already running replaces the shared key, which is the pool's ID.
     recovery_keys = (*(previous.recovery_keys if previous else [pool_id]), *revoked) if change.is_recovering else ()
+    if previous and change.is_recovering and change.is_previous_unlogged:
+        earlier_keys = (key for key, item in previous.revoked_keys.items() if item.key_set_number == previous.number)
+        recovery_keys = tuple(dict.fromkeys([*recovery_keys, *earlier_keys]))
     for index, keys in change.revoked_offers.items():
         revoked[keys.signing_key] = RevokedKey(index, None, number)
     content = KeySetSecrets(
