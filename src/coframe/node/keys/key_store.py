@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import structlog
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.keys.key_files import install_api_key_pair, read_trust_chain, save_trust_chain, update_node_keys
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.node_directory import NodeDirectory, reload_key_pairs
@@ -49,9 +50,24 @@ class KeyStore:
     def __init__(self, directory: NodeDirectory, node_index: int, metadata: MetadataStore, keys: NodeKeys) -> None:
         self._directory, self._node_index, self._metadata, self.keys = directory, node_index, metadata, keys
         self._lock = asyncio.Lock()
+        self._has_unwritten_files = asyncio.Event()
         self._certified: PrivateKeys | None = None  # As of the last read of the key files.
 
     async def run(self) -> None:
+        await run_until_first(self._follow_records(), self._retry_file_writes())
+
+    async def _retry_file_writes(self) -> None:
+        """Clients trust only a rotated authority, so a node that had a full disk must still install its key pair."""
+        while True:
+            await self._has_unwritten_files.wait()
+            await asyncio.sleep(RETRY_DELAY_S)
+            self._has_unwritten_files.clear()
+            try:
+                await self.refresh_keys()
+            except (CoframeError, OSError):
+                self._has_unwritten_files.set()
+
+    async def _follow_records(self) -> None:
         while True:
             try:
                 async with aclosing(self._metadata.watch(KEY_PREFIX)) as events:
@@ -98,6 +114,7 @@ class KeyStore:
                     await reload_key_pairs()
             except OSError as error:
                 logger.warning("key_file_not_written", error=str(error))
+                self._has_unwritten_files.set()
         try:
             return local.offer and sign_offer(local.offer, self._directory.api_key_pair_path.read_bytes())
         except (IntegrityError, OSError) as error:
