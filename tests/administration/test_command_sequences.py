@@ -6,10 +6,13 @@ import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_changes import fetch_node_status, remove_nodes
 from coframe.admin.ports import allocate_loopback_address
+from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.admin.restored_pool import restore_pool
 from coframe.cli import client as cli_client
 from coframe.cli.pool import settings as settings_commands
@@ -17,7 +20,8 @@ from coframe.client.credentials import load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.recovery.entry_content import SIGNED_CHANGE_BLOCK_SIZE
 from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
-from coframe.node.settings import NodeOptions, read_node_set
+from coframe.node.recovery.status import describe_recovery
+from coframe.node.settings import NodeOptions, read_node_set, read_settings_file, save_settings
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.replay.verification import replay_pool
@@ -187,3 +191,43 @@ async def test_trial_restore_deletes_nothing_that_the_original_pool_has_archived
             (archive_path / marker).touch()
             await pool.run_round(6, ["new"])
             await wait_for_archive(1, False)
+
+
+async def test_full_restored_disk_is_named_and_prevents_a_discontinuity(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.with_name("backup"))
+            await pool.run_round(1)
+        cluster = restore_cluster(pool)
+        node_path, weights = cluster.directory / "node-0", pool.sites["a"].get_head().weights
+        used_bytes = sum(path.stat().st_size for path in (node_path / "data/blobs").rglob("*") if path.is_file())
+        settings = read_settings_file(node_path)
+        storage = replace(settings.storage, capacity_bytes=used_bytes + weights.size // 2)
+        save_settings(node_path, replace(settings, storage=storage))
+
+        async def is_disk_named() -> bool:
+            return "lack the disk space" in (describe_recovery(await fetch_recovery_status(pool.administrator)) or "")
+
+        async with cluster:
+            pool.connect_witnesses("a")
+            await wait_until(is_disk_named)
+            with pytest.raises(CoframeError, match="lack the disk space"):
+                await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+        save_settings(node_path, settings)
+        async with LocalCluster(cluster.directory):
+            assert (await recover_pool(pool, "a")).weights_revision == 1
+
+
+async def test_status_names_a_removal_that_has_not_lowered_the_region_threshold(pool_path):
+    async def has_notice() -> bool:
+        return "the keys require two regions" in await pool.run_command("status", "--json")
+
+    async with PoolFixture(pool_path, 3, quorum=1) as pool:
+        await pool.start_nodes()
+        assert not await has_notice()
+        node_set = (await fetch_node_status(pool.administrator)).node_set
+        await remove_nodes(pool.administrator, pool_path, 1, node_set)  # As a command that is killed after this.
+        await wait_until(has_notice)
+        await pool.run_command("reconcile", "--allow-one-region")
+        assert not await has_notice()

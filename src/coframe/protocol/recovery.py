@@ -26,6 +26,7 @@ class RecoveryStatus(Struct, frozen=True):
     weights_revision: int = 0  # The revision whose weights the next round starts from.
     round_number: int = 0  # The newest round that is known to have opened.
     lost_round_count: int = 0  # The newest rounds, whose reports only the lost disks had.
+    is_storage_full: bool = False  # A site has sent weights that the nodes could not store.
     lacks_revisions: bool = False  # The log names revisions after ``head_revision``, which no member has supplied.
 
     def replace_names(self, placeholder: tuple[str, ...]) -> "RecoveryStatus":

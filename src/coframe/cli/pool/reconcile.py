@@ -67,7 +67,7 @@ def reconcile_pool(
 
     async def resume_pool(client: PoolClient) -> tuple[RecoveryStatus, list[str], bool]:
         if (status := await wait_for_sites(client)).state != "serving":
-            if not abandons_sites:
+            if not abandons_sites or status.is_storage_full:
                 raise CoframeError(describe_recovery(status) or "")
             kept = await declare_discontinuity(client, await _load_root_signer(client, credentials, root_key_path))
             click.echo(

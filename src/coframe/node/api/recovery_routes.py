@@ -14,6 +14,7 @@ from coframe.node.recovery.chain_plan import extend_unlogged_head, is_unlogged_s
 from coframe.node.recovery.event_records import build_event_record
 from coframe.node.recovery.inputs import (
     HEADER_PREFIX,
+    STORAGE_FULL_KEY,
     WEIGHTS_PREFIX,
     adopt_segment,
     store_inputs,
@@ -144,8 +145,14 @@ async def upload_weights(call: Call, member: Member) -> None:
             if (actual := await asyncio.to_thread(describe_blob, blob.kind, blob.round_number, data)) != blob:
                 message = f"the weights have hash {actual.digest}, expected {blob.digest}"
                 raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, message)
-            await call.context.runtime.blobs.put(blob, data)
-            await store_inputs(call.context.ledger.log, {WEIGHTS_PREFIX + blob.digest: encode_message(blob)})
+            runtime, log = call.context.runtime, call.context.ledger.log
+            try:
+                await runtime.blobs.put(blob, data)
+            except RefusalError as error:
+                if error.reason is Reason.STORAGE_FULL:  # Otherwise the status would name the caller as missing.
+                    await runtime.metadata.transact({}, {STORAGE_FULL_KEY: log.state.mode.epoch.nonce.encode()})
+                raise
+            await store_inputs(log, {WEIGHTS_PREFIX + blob.digest: encode_message(blob), STORAGE_FULL_KEY: b""})
 
     if await find_missing_weights() is not None:
         # A site sees no progress while its send buffer drains into a slow link, or while it waits for a permit.

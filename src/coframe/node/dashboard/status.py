@@ -208,6 +208,11 @@ async def read_status(
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     organization_count = len({site.organization.casefold() for site in sites if site.state == "active"})
     notices = _list_notices(settings, config.rounds.quorum if config else 0, organization_count, nodes)
+    if len({node.region for node in nodes}) < context.runtime.keys.trust_root.region_threshold:
+        notices.append(
+            "No round opens: the keys require two regions, and the remaining nodes are in one. With the root key, "
+            "repeat `coframe pool remove-node`, or run `coframe pool reconcile --allow-one-region`."
+        )
     stored_results = await list_wrong_results(context.runtime.metadata)
     wrong_results = [result for result in stored_results if result.is_recent(state.round_number)]
     notices += map(_describe_wrong_result, wrong_results)

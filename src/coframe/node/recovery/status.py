@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from coframe.node.recovery.finality import list_candidates
+from coframe.node.recovery.inputs import STORAGE_FULL_KEY
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses
 from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
@@ -39,6 +40,7 @@ async def read_recovery_status(
             has_fork=plan.has_fork and not state.is_serving,
         )
     if isinstance(mode, AwaitingWitnesses):
+        status = replace(status, is_storage_full=await metadata.get(STORAGE_FULL_KEY) == mode.epoch.nonce.encode())
         return await _add_missing_promises(metadata, ledger, state, mode, status)
     return await _add_missing_acknowledgments(metadata, ledger, records, state, status) if state.is_serving else status
 
@@ -117,6 +119,11 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
     """Return for whom the pool waits and what to do, or None if it is serving."""
     if status.state == "serving":
         return None
+    if status.is_storage_full:
+        return (
+            "The pool is read-only, since its nodes lack the disk space for the weights that the sites have sent. "
+            "Enlarge their disks or raise capacity_bytes, and restart all of them."
+        )
     if status.has_fork:
         return (
             f"The pool is read-only, since a site holds another revision {status.head_revision} than its nodes. Start "
