@@ -207,7 +207,7 @@ def test_small_round_has_no_limits_for_a_group():
     assert review.history.penalties == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coalition and the best honest deltas are a majority")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="group-limits: the copies take the median")
 def test_copies_among_the_highest_agreements_cause_no_penalty_for_the_lowest():
     """These thousandths were recorded in a tiny pool, in which six sites submitted one delta."""
     honest = [-158, -93, -90, -47, -37, -19, -2, 17, 71, 73, 90, 98, 124, 129]
@@ -242,7 +242,7 @@ def test_coalition_at_the_median_overshoot_does_not_narrow_the_margin_of_the_oth
     assert not any(_rate_group_overshoot(overshoots, effects, range(len(cosines)), energy))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limits for a group apply to every delta beyond them")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="group-limits: they apply to every delta beyond them")
 def test_coalition_causes_no_penalty_for_an_unusual_honest_site():
     verdicts = {site: build_delta(site, **LEARNING_DELTA) for site in HONEST[1:]}
     verdicts[HONEST[0]] = build_delta(HONEST[0], common=0.35, previous=0.02)

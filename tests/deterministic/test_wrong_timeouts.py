@@ -122,7 +122,7 @@ def test_answer_that_the_receiving_host_replaces_is_no_offense(monkeypatch, is_r
     assert report.standings.keys() == {"forger3", *[VICTIM] * is_reverted}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dropped and a withheld answer leave equal records")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faulty-receivers: a dropped answer looks withheld")
 def test_answer_that_the_receiving_host_drops_is_no_offense(monkeypatch):
     append_answer = SlotTransitions.append_answer
 

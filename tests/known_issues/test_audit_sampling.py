@@ -31,7 +31,7 @@ def train_delta(run: Run) -> np.ndarray:
     return train(run.model, run.recipe, run.start_weights, run.transitions) - run.start_weights
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit misses forgeries of few values")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="audit-sampling: it misses forgeries of few values")
 @pytest.mark.parametrize("forgery", FORGERIES.values(), ids=FORGERIES)
 def test_forgery_that_changes_the_delta_is_refused_in_nine_of_ten_audits(forgery: Forgery) -> None:
     run = Run(Path(), 200)

@@ -99,7 +99,7 @@ def test_no_honest_site_loses_its_share_as_the_pool_converges(definition, sites)
     assert np.mean(weights[5:], axis=0).min() > 0.85 * FULL_WEIGHT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gates lower the weight of unusual data")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="honest-weights: the gates damp unusual data")
 def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(definition, sites):
     federation, sites = Federation(definition, SEED, 1), [*sites, create_unusual_site(50, contrast=2)]
     weights = sum(list_weights(federation, sites) for _ in range(4))

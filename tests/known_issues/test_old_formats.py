@@ -23,7 +23,7 @@ from tests.release.vectors import RECORD
 SEED = 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion keeps only part of a version 1 head")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-format-limits: the conversion keeps only a part")
 def test_converted_head_is_as_good_as_one_with_the_same_training_in_the_new_format():
     source = EpisodeSource(generate_mixed_episodes(STEM, range(32), 256))
     new_model = create_open_config(MODEL, Recipe()).model

@@ -44,7 +44,7 @@ def measure_advantage(estimates):
     return areas[is_own].mean() - areas[~is_own].mean()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delta shows its readers the site's floor plan")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="floor-plan-disclosure: a delta shows the plan")
 def test_delta_does_not_show_the_floor_plan(definition, sites, decoder):
     deltas = np.array([train_delta(definition, site) for site in sites])
     assert measure_advantage((deltas - deltas.mean(axis=0)) @ decoder) < 0.1
@@ -87,7 +87,7 @@ def test_weights_show_the_floor_plans_only_without_centering(is_centered):
     assert recovered_count <= 1 if is_centered else recovered_count > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool with a site and without it differ by that site")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="turnover: the revisions change by the site's part")
 def test_revisions_do_not_show_the_floor_plan_of_a_site_that_joins(definition, sites, decoder):
     """This compares with the pool that nobody joins. The methods of journal/turnover.md need no such pool."""
     round_count, results = 6, []

@@ -183,7 +183,10 @@ async def test_node_that_missed_the_opening_takes_the_age_from_a_peer_and_not_fr
     [
         8,
         pytest.param(
-            16, marks=pytest.mark.xfail(strict=True, reason="a tie corrects a factor of 8", raises=AssertionError)
+            16,
+            marks=pytest.mark.xfail(
+                strict=True, reason="wrong-monotonic-clock: a tie corrects a factor of 8", raises=AssertionError
+            ),
         ),
     ],
 )
@@ -202,7 +205,10 @@ def test_fast_clock_shortens_no_round_while_the_third_node_is_down(node, clock_r
     [
         None,
         pytest.param(
-            50, marks=pytest.mark.xfail(strict=True, reason="a timeout discards the peer's rate", raises=AssertionError)
+            50,
+            marks=pytest.mark.xfail(
+                strict=True, reason="wrong-monotonic-clock: a timeout discards the rate", raises=AssertionError
+            ),
         ),
     ],
 )

@@ -62,7 +62,7 @@ def test_sites_of_one_organization_do_not_mask_a_delta_from_that_organization():
     assert cap_weights([*build_deltas(4), FULL, damped], 3, compute_weight_cap) == [cap // 4] * 4 + [cap, 40]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cap counts an organization's mean as one delta")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="organizations: the cap counts a mean as one delta")
 def test_organization_of_four_sites_masks_a_delta_as_one_site_does():
     """The reader subtracts its own delta. docs/privacy.md bounds the target's share at a quorum of 3 by 57%."""
     _reader, target, *others = cap_weights([FULL, FULL, *build_deltas(4)], 3, compute_weight_cap)

@@ -96,7 +96,7 @@ async def test_state_copy_of_an_earlier_round_is_not_used(pool, site_directory):
         read_state(site_directory)
 
 
-@pytest.mark.xfail(strict=True, raises=CoframeError, reason="journal/bugs/unrestorable-files-time-out-audit.md")
+@pytest.mark.xfail(strict=True, raises=CoframeError, reason="unrestorable-files-time-out-audit: it cannot answer")
 async def test_restarted_site_passes_the_audit_with_damaged_credentials(pool, site_directory):
     await interrupt_audit(pool, site_directory)
     DAMAGES["truncate"](site_directory / "credentials.json")
@@ -109,7 +109,7 @@ def write_round_files(directory):
     (directory / "tensors.bin").write_bytes(bytes(range(250)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unrestorable-files-time-out-audit.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrestorable-files-time-out-audit: it cannot answer")
 def test_several_damaged_segments_need_no_second_training(tmp_path):
     """For `full` at 500 steps, training again on one thread exceeds the default `challenge_timeout_s`."""
     write_round_files(tmp_path)

@@ -115,7 +115,11 @@ def test_parity_restores_up_to_four_damaged_ranges_at_different_offsets(tmp_path
     assert (tmp_path / "current.bin").read_bytes() == contents["current.bin"]
 
 
-LOST_FILES_MARK = pytest.mark.xfail(strict=True, raises=IntegrityError, reason="the parity restores one byte an offset")
+LOST_FILES_MARK = pytest.mark.xfail(
+    strict=True,
+    raises=IntegrityError,
+    reason="unrestorable-files-time-out-audit: the parity restores one byte an offset",
+)
 
 
 @pytest.mark.parametrize("damage", ["flip", pytest.param("delete", marks=LOST_FILES_MARK)])

@@ -213,7 +213,7 @@ async def run_with_invalid_settings(directory):
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/unreadable-settings-time-out-audit.md"
+                strict=True, raises=AssertionError, reason="unreadable-settings-time-out-audit: it cannot answer"
             ),
         ),
     ],
@@ -250,7 +250,7 @@ async def test_site_with_invalid_settings_answers_if_only_the_pool_has_the_recei
     pool.verify_audit(2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unreadable-settings-time-out-audit.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unreadable-settings-time-out-audit: it cannot answer")
 async def test_site_with_invalid_settings_answers_through_a_proxy_with_credentials(pool, nodes, site_directory):
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)

@@ -458,7 +458,7 @@ async def test_lasting_rate_limit_is_no_difference_of_a_replay(credentials):
             await client.connection.run_operation(refuse_request)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="without interim replies, a queue looks like a hang")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="queued-download-times-out: it looks like a hang")
 async def test_download_waits_in_a_queue_that_sends_no_interim_replies(pool, nodes, credentials):
     async def queue_download(name, _request):
         nonlocal request_count

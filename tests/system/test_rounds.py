@@ -22,7 +22,7 @@ def test_rotated_sites_improve_the_model(tmp_path: Path) -> None:
     assert all(gain > minimum for gain, minimum in zip(gains, (0.006, 0.015, 0.025), strict=True)), gains
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/eased-tests.md: the gain is about 0.017")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="eased-tests: the gain is about 0.017")
 def test_rotated_sites_gain_in_two_rounds_what_the_first_release_required(tmp_path: Path) -> None:
     groups = (Group(behavior=Behavior.ROTATED_FRAME, count=2),)
     summary = run_workload(build_workload(4, 2, groups, burst=False, node_count=1, local_steps=500), tmp_path)

@@ -85,7 +85,7 @@ def test_a_majority_founds_only_if_every_quorum_includes_a_survivor(voter_indice
     assert (Action.FOUND in list_survivor_actions(voter_indices, states)) == is_founded
 
 
-@pytest.mark.xfail(strict=True, reason="inherent: the restarted node may have lost a committed write")
+@pytest.mark.xfail(strict=True, reason="restart-beside-absent-node: the restarted node may have lost a committed write")
 def test_a_second_crash_before_the_removal_of_the_first_voter_needs_no_operator():
     assert Action.FOUND in list_survivor_actions("012", "sr-")
 

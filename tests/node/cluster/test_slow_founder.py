@@ -150,7 +150,7 @@ async def test_a_waiting_member_has_released_its_preallocated_segments(tmp_path)
     assert [path.name for path in wal_directory.iterdir()] == [FIRST_SEGMENT_NAME]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot pass its log's records to another founder")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-founder: no other node can use its log")
 def test_a_founding_does_not_need_the_member_of_a_failing_node_with_the_most_recent_log():
     node_set = NodeSet.build_initial(ADDRESSES[:3])
     statuses = [
