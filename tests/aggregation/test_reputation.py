@@ -1,4 +1,4 @@
-"""The review of format version 5, mostly on made-up sketches."""
+"""The review of format version 6, mostly on made-up sketches."""
 
 import numpy as np
 import pytest
@@ -9,7 +9,7 @@ from coframe.aggregation import review as review_module
 from coframe.aggregation.gates import compute_increase_margins, compute_tolerant_gain
 from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements, _rate_group_overshoot, _rate_group_progress
 from coframe.aggregation.sketches import SKETCH_RMS
-from coframe.formats.version5 import VERSION_5_COMBINING as RULES
+from coframe.formats.version6 import VERSION_6_COMBINING as RULES
 from coframe.protocol.gate_config import (
     EFFECT_SKETCH_LENGTH,
     FULL_WEIGHT,
@@ -207,12 +207,13 @@ def test_small_round_has_no_limits_for_a_group():
     assert review.history.penalties == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="group-limits: the copies take the median")
 def test_copies_among_the_highest_agreements_cause_no_penalty_for_the_lowest():
     """These thousandths were recorded in a tiny pool, in which six sites submitted one delta."""
     honest = [-158, -93, -90, -47, -37, -19, -2, 17, 71, 73, 90, 98, 124, 129]
     agreements = [value * Q16_ONE // 1000 for value in (*honest, *[73] * 6)]
-    assert not any(_rate_group_progress(agreements, [-Q16_ONE // 5] * 20, range(20)))
+    arguments = agreements, [-Q16_ONE // 5] * 20, range(20)
+    assert sum(map(bool, _rate_group_progress(*arguments))) >= 6  # Format version 5.
+    assert not any(_rate_group_progress(*arguments, review_module.rate_trimmed_shortfalls))
 
 
 def test_group_earns_no_penalty_if_the_others_do_not_agree():

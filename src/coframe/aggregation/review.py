@@ -16,7 +16,7 @@ journal/reputation.md and journal/group-limits.md have the measured values.
 
 import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from msgspec import UNSET, UnsetType
@@ -60,7 +60,10 @@ MIN_LEARNING_PROGRESS, MIN_LEARNING_AGREEMENT = Q16_ONE * 3 // 32, Q16_ONE // 64
 GROUP_AGREEMENT_MARGIN, GROUP_REVERSAL_MARGIN, GROUP_OVERSHOOT_MARGIN = Q16_ONE // 32, Q16_ONE // 16, Q16_ONE // 4
 MAX_SHORTFALL, MAX_MEAN_SHORTFALL = 2 * Q16_ONE, Q16_ONE // 4  # In margins.
 GROUP_SLOPE, MAX_GROUP_PENALTY = 8, 2 * Q16_ONE
+HOSTILE_TENTHS, TRIM_COUNT = 3, 8
 MIN_EFFECT = 16  # Q16. Smaller effects, as after very few steps, are mostly rounding.
+
+ShortfallRule = Callable[[Sequence[int], Sequence[int], int], list[int]]
 
 
 def _select_accepted(verdicts: Mapping[str, Verdict]) -> dict[str, tuple[Measurements, bytes]]:
@@ -173,7 +176,9 @@ def _rate_deficits(gains: Sequence[int], effects: Sequence[int], references: Seq
     return [min(DEFICIT_SLOPE * deficit * excess >> 16, MAX_DEFICIT_PENALTY) for deficit in deficits]
 
 
-def _rate_shortfalls(values: Sequence[int], references: Sequence[int], min_margin: int) -> list[int]:
+def _rate_shortfalls(
+    values: Sequence[int], references: Sequence[int], min_margin: int, max_mean: int = MAX_MEAN_SHORTFALL
+) -> list[int]:
     """Return the Q16 penalty for a value far below the median, if the round's mean shortfall shows a large group.
 
     The mean omits the largest shortfall, which one unusual site can have.
@@ -183,11 +188,32 @@ def _rate_shortfalls(values: Sequence[int], references: Sequence[int], min_margi
     margin = max(min_margin, median // 4, 2 * spread)
     shortfalls = [min(max(median - margin - value, 0) * Q16_ONE // margin, MAX_SHORTFALL) for value in values]
     total = sum(sorted(shortfalls[index] for index in references)[:-1])
-    excess = max(total // len(references) - MAX_MEAN_SHORTFALL, 0)
+    excess = max(total // len(references) - max_mean, 0)
     return [min(GROUP_SLOPE * shortfall * excess >> 16, MAX_GROUP_PENALTY) for shortfall in shortfalls]
 
 
-def _rate_group_progress(agreements: Sequence[int], reversals: Sequence[int], references: Sequence[int]) -> list[int]:
+def rate_trimmed_shortfalls(values: Sequence[int], references: Sequence[int], min_margin: int) -> list[int]:
+    """Keep a penalty only if half of its evidence remains when any run of 30% of the other deltas is left out.
+
+    A coalition at or above the median could otherwise narrow the margin, until the lowest honest values form a group.
+    """
+    penalties = _rate_shortfalls(values, references, min_margin)
+    ordered, count = sorted(references, key=values.__getitem__), HOSTILE_TENTHS * len(references) // 10
+    first, last = sum(penalties[index] > 0 for index in references), len(ordered) - count
+    for start in {first + (last - first) * step // TRIM_COUNT for step in range(TRIM_COUNT + 1)}:
+        if any(penalties):
+            remaining = ordered[:start] + ordered[start + count :]
+            trimmed = _rate_shortfalls(values, remaining, min_margin, MAX_MEAN_SHORTFALL // 2)
+            penalties = [penalty if evidence else 0 for penalty, evidence in zip(penalties, trimmed, strict=True)]
+    return penalties
+
+
+def _rate_group_progress(
+    agreements: Sequence[int],
+    reversals: Sequence[int],
+    references: Sequence[int],
+    rule: ShortfallRule = _rate_shortfalls,
+) -> list[int]:
     """Return the Q16 penalty for a group that adds less than the others to what the pool is still learning.
 
     If the pool has converged, or its deltas do not agree, that also describes an honest group with unusual data.
@@ -198,12 +224,16 @@ def _rate_group_progress(agreements: Sequence[int], reversals: Sequence[int], re
     )
     if progress < MIN_LEARNING_PROGRESS or agreement < MIN_LEARNING_AGREEMENT:
         return [0] * len(agreements)
-    by_agreement = _rate_shortfalls(agreements, references, GROUP_AGREEMENT_MARGIN)
-    return list(map(max, by_agreement, _rate_shortfalls(progresses, references, GROUP_REVERSAL_MARGIN)))
+    by_agreement = rule(agreements, references, GROUP_AGREEMENT_MARGIN)
+    return list(map(max, by_agreement, rule(progresses, references, GROUP_REVERSAL_MARGIN)))
 
 
 def _rate_group_overshoot(
-    overshoots: Sequence[int], effects: Sequence[int], references: Sequence[int], energy: int
+    overshoots: Sequence[int],
+    effects: Sequence[int],
+    references: Sequence[int],
+    energy: int,
+    rule: ShortfallRule = _rate_shortfalls,
 ) -> list[int]:
     """Return the Q16 penalty for a group whose effects point along the update's, which has ``energy``.
 
@@ -215,7 +245,7 @@ def _rate_group_overshoot(
         for overshoot, effect in zip(overshoots, effects, strict=True)
     ]
     margin = math.isqrt((energy << 32) // typical_effect) // 5
-    return _rate_shortfalls(values, references, max(margin, GROUP_OVERSHOOT_MARGIN))
+    return rule(values, references, max(margin, GROUP_OVERSHOOT_MARGIN))
 
 
 def _measure_overshoots(effects: Sequence[int], sketches: Sequence[bytes], update: UpdateEffect) -> list[int]:
@@ -240,7 +270,11 @@ def _rate_overshoots(overshoots: Sequence[int], effects: Sequence[int], referenc
 
 
 def penalize_sites(
-    limits: GateConfig, review: RoundReview, verdicts: Mapping[str, Verdict], metrics: RoundMetrics | None
+    limits: GateConfig,
+    review: RoundReview,
+    verdicts: Mapping[str, Verdict],
+    metrics: RoundMetrics | None,
+    rule: ShortfallRule = _rate_shortfalls,
 ) -> RoundReview:
     """Complete the result of ``review_deltas``. A penalty falls only in rounds in which its site has a delta.
 
@@ -265,8 +299,8 @@ def penalize_sites(
         ]
         # Honest deltas share the large effect of a first update very unequally.
         if metrics.previous_sketch and len(references) >= MIN_GROUP_TEST_COUNT:
-            ratings.append(_rate_group_progress(agreements, reversals, references))
-            ratings.append(_rate_group_overshoot(overshoots, effects, references, metrics.update_effect.energy))
+            ratings.append(_rate_group_progress(agreements, reversals, references, rule))
+            ratings.append(_rate_group_overshoot(overshoots, effects, references, metrics.update_effect.energy, rule))
         minimums = map(max, *ratings)
         increases = _rate_overshoots(overshoots, effects, references)
         rows = zip(accepted, overshoots, reversals, minimums, increases, strict=True)
