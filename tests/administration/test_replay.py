@@ -243,8 +243,8 @@ REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
     "the parent hash is": (2, lambda forgery: forgery.change_record(parent_hash="22" * 32)),
     "the base weights blob: round_number is": (2, lambda forgery: forgery.change_record(base_revision=0)),
     "round record hash is": (2, lambda forgery: forgery.change_record(deadline_ms=1)),
-    "site 'honest': the site is not on the round's roster": (
-        2,
+    "site 'forger': the site is not on the round's roster": (
+        1,  # In a later round, its share would be the first difference.
         lambda forgery: forgery.change_record(roster=forgery.store_blob(encode_message(Roster({})))),
     ),
     "site 'honest': invalid_signature": (2, sign_commitment_as_pool),

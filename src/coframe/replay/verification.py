@@ -213,8 +213,8 @@ async def _check_records(
     roster = await recomputer.read_message(report.record.roster, Roster)
     config = await recomputer.read_message(report.record.config, PoolConfig)
     check_report(history, result, report, config)
-    check_commitments(report, roster)
     check_succession(history, report, previous, config, roster)
+    check_commitments(report, roster)
     require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(roster.organization_count))
     require_equal("the report's affiliations", report.affiliations, roster.affiliations)
     if not is_round_aborted(report):
