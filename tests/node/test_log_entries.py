@@ -18,7 +18,7 @@ from coframe.node.recovery import event_records
 from coframe.node.recovery.chain_plan import ChainPlanner
 from coframe.node.recovery.entry_content import decrypt_content
 from coframe.node.recovery.event_records import EVENT_PREFIX, PAGE_INDEX_COUNT, build_event_record, read_event_page
-from coframe.node.recovery.finality import needs_snapshot
+from coframe.node.recovery.finality import Finality, needs_snapshot
 from coframe.node.recovery.inputs import HeldChange, adopt_segment, hold_change
 from coframe.node.recovery.log_state import ENTRY_PREFIX, REPLY_PREFIX
 from coframe.node.recovery.mode import RepliesCounted
@@ -43,6 +43,7 @@ from coframe.protocol.pool_log import MAX_SEGMENT_SIZE, LogHead, LogSegment, Wit
 from coframe.protocol.rounds import RoundResult
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.witnesses import MissingPromises, format_witness_id
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.storage.record_file import CorruptFileError, write_record
 from tests.node.pool_keys import NODE_KEYS
@@ -368,6 +369,23 @@ async def test_pool_of_an_earlier_release_gets_a_log_or_continues_its_recovery(
     assert (state.is_serving, state.tail.index) == ((False, 0) if is_read_only else (True, 1))
     missing = (await read_promise_counter(earlier, migrated, state)).find_missing_replies({})
     assert missing == MissingPromises(1, (SITE.name,), needs_administrator=True)
+
+
+@pytest.mark.parametrize(
+    ("other_reply", "is_appointed"),
+    [({}, True), (None, False), ({"promising_key": "4" * 64}, False)],
+    ids=["compared", "absent", "only promised"],
+)
+async def test_upgraded_pool_appoints_its_sites_once_each_has_compared_its_head(ledger, other_reply, is_appointed):
+    await Membership(ledger).put_members([SITE, Member("other", public_key="4" * 64)])
+    state = await ledger.log.swap_state(ledger.log.state, replace(ledger.log.state, unlogged_revision=0))
+    reply = WitnessReply(state.mode.epoch.nonce, polled_at_ms=get_unix_time_ms())
+    replies = {SITE.name: reply} | ({} if other_reply is None else {"other": replace(reply, **other_reply)})
+    records = AsyncMock(get_standings=AsyncMock(return_value={}))
+    records.get_config.return_value = Mock(rounds=Mock(compute_quorum=lambda _: 1))
+    finality = Finality(ledger, records, Mock(select_replies=lambda _: replies))
+    await finality.appoint_witnesses(state, await ledger.get_state())
+    assert ledger.log.state.awaits_first_sites != is_appointed
 
 
 async def test_reissue_begins_an_enrollment_and_a_rotation_does_not(ledger):

@@ -153,6 +153,7 @@ async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_releas
                 await pool.run_command("resume")
                 assert "No round opens yet" in await pool.run_command("status")
                 await pool.upgrade_site()
+            await pool.run_command("reconcile")  # A pool without witnesses recovers only with its administrator.
             head = await pool.publish_round(3)
             assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
 

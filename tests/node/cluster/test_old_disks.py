@@ -172,6 +172,23 @@ async def test_a_receipt_that_a_snapshot_lacks_is_honored(pool_path):
         assert (entry.receipt.message, entry.verdict.refusal, entry.revision) == (receipt.message, None, 1)
 
 
+async def test_a_saved_delta_that_the_disks_have_lost_is_uploaded_again(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a", "b")
+        await open_next_round(pool, 1)
+        running = asyncio.create_task((site := pool.sites["a"]).run_round())
+        await wait_until(lambda: has_verdict(site))
+        payload = site.store.state.pending.commitment.message.payload
+        await cluster.stop()
+        assert (paths := list(pool_path.rglob(f"*{payload.digest}*")))
+        for path in paths:
+            path.unlink()
+        cluster.start()
+        await pool.run_round(1, "b")
+        assert ((entry := await running).verdict.refusal, entry.revision) == (None, 1)
+        assert len(await pool.administrator.download_blob(payload)) == payload.size
+
+
 async def has_verdict(site) -> bool:
     pending = site.store.state.pending
     return bool(pending and pending.receipt and (await site.pool.get_submission(1)).verdict)

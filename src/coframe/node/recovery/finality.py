@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from coframe.node.recovery.entry_content import compute_round_block_size
 from coframe.node.recovery.log_state import WITNESSES_KEY, LogState
 from coframe.node.recovery.mode import SitesAppointed
-from coframe.node.recovery.replies import REWRITE_INTERVAL_S, ReplyTable
+from coframe.node.recovery.replies import REWRITE_INTERVAL_S, ReplyTable, list_serving_ids
 from coframe.node.state.enrollments import Enrollments
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
@@ -87,7 +87,7 @@ class Finality:
         _, members, enrollments = self._members
         names, quorum, organizations = await list_candidates(self._ledger, self._records, round_state, members)
         replies, oldest_ms = self._replies.select_replies(state.mode.epoch), get_unix_time_ms() - ONLINE_PERIOD_MS
-        if state.awaits_first_sites and not enrollments.collect_active_ids(members) <= replies.keys():
+        if state.awaits_first_sites and not enrollments.collect_active_ids(members) <= list_serving_ids(replies):
             return  # Any one site may hold a later revision of the earlier release.
         online_ids = [witness_id for witness_id, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
         witnesses = propose_witnesses(changes, names, quorum, online_ids, organizations, enrollments.counts)

@@ -20,7 +20,7 @@ from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import Member, MemberName, Roster
 from coframe.protocol.rounds import RoundRecord
 from coframe.storage.blobs import BlobStore
-from coframe.storage.blobs.presence import find_blob
+from coframe.storage.blobs.presence import find_blob, has_blob
 
 MAX_OPENING_SIZE = 1 << 20  # A snapshot of the log has the record too, and must fit one transaction.
 
@@ -91,10 +91,16 @@ def _rebuild_proof(proof: ChangeProof, logged: Mapping[str, bytes]) -> bytes:
 
 
 async def restore_opening_blobs(blobs: BlobStore, record: RoundRecord, logged: Mapping[str, bytes]) -> None:
-    """Store the roster and the proof that ``record`` names, if the ``logged`` records give their hashes."""
+    """Store the roster and the proof of ``record`` if the nodes lack them, and ``logged`` gives their hashes."""
     opening = decode_message(logged[OPENING_KEY], Opening) if OPENING_KEY in logged else None
     if opening is None or opening.round_number != record.round_number:
         return
-    for data in (await _rebuild_roster(blobs, opening), opening.proof and _rebuild_proof(opening.proof, logged)):
-        if data and (blob := describe_blob(BlobKind.RECORD, 0, data)) in record.list_records():
+
+    async def store_match(blob: BlobRef, data: bytes | None) -> None:
+        if data is not None and describe_blob(BlobKind.RECORD, 0, data) == blob:
             await blobs.put(blob, data)
+
+    if not await has_blob(blobs, record.roster, is_majority_sufficient=True):
+        await store_match(record.roster, await _rebuild_roster(blobs, opening))
+    if record.changes and opening.proof and not await has_blob(blobs, record.changes, is_majority_sufficient=True):
+        await store_match(record.changes, _rebuild_proof(opening.proof, logged))

@@ -3,7 +3,7 @@
 import asyncio
 import contextvars
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import islice
 
 from msgspec.structs import replace
@@ -34,6 +34,11 @@ class WitnessReply(Message, frozen=True, omit_defaults=True):
 def format_invitation_id(name: str) -> str:
     """Return the ID under which a join attempt is stored, so that it replaces no witness's reply."""
     return f"{name}{ENROLLMENT_SEPARATOR}invited"
+
+
+def list_serving_ids(replies: Mapping[str, WitnessReply]) -> set[str]:
+    """Return the witnesses that have supplied what the serving pool needs. A promise does not show that."""
+    return {witness_id for witness_id, reply in replies.items() if reply.promising_key is None}
 
 
 class ReplyRecorder:

@@ -9,7 +9,7 @@ from coframe.node.recovery.inputs import STORAGE_FULL_KEY
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses
 from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
-from coframe.node.recovery.replies import read_replies
+from coframe.node.recovery.replies import list_serving_ids, read_replies
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.protocol.members import Role
@@ -97,7 +97,7 @@ async def _add_missing_acknowledgments(
         await read_replies(metadata, state.mode.epoch),
     )
     if state.awaits_first_sites:
-        absent_ids = _list_other_sites(counter, replies)
+        absent_ids = _list_other_sites(counter, list_serving_ids(replies))
         missing = MissingPromises(len(absent_ids), absent_ids, False)
         return _add_missing(replace(waiting, awaits_all_members=True), missing, counter) if absent_ids else status
     if not is_withheld and not needs_retired_witness(changes, counter.enrollments.collect_active_ids(counter.members)):
