@@ -95,12 +95,13 @@ class UpgradedPool:
 
     @asynccontextmanager
     async def run_round_without_site(self, round_number: int) -> AsyncIterator[None]:
-        """Open and then abort a round. That needs one upgraded site, so another member is the witness."""
+        """Open and then abort a round. The root key ends the wait for the site, and another member is the witness."""
         credentials = dataclasses.replace(
             load_credentials(self.admin_directory), name="early", key=SigningKey.generate()
         )
         await self.administrator.put_members([Member("early", public_key=credentials.key.public_key)])
         async with PoolClient(credentials) as client, Witness(client):
+            await self.run_command("reconcile", "--abandon-sites", "--wait-s", 0)
             await set_last_round(self.administrator, round_number)
             await self.administrator.get_round(after=round_number - 1, wait_ms=20_000)
             yield

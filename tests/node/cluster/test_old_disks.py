@@ -180,12 +180,14 @@ async def test_a_saved_delta_that_the_disks_have_lost_is_uploaded_again(pool_pat
         await wait_until(lambda: has_verdict(site))
         payload = site.store.state.pending.commitment.message.payload
         await cluster.stop()
-        assert (paths := list(pool_path.rglob(f"*{payload.digest}*")))
+        paths = list(pool_path.rglob(f"*{payload.digest}*"))
+        assert paths
         for path in paths:
             path.unlink()
         cluster.start()
         await pool.run_round(1, "b")
-        assert ((entry := await running).verdict.refusal, entry.revision) == (None, 1)
+        entry = await running
+        assert (entry.verdict.refusal, entry.revision) == (None, 1)
         assert len(await pool.administrator.download_blob(payload)) == payload.size
 
 
