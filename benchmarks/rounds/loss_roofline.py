@@ -11,33 +11,46 @@ from pathlib import Path
 
 from benchmarks.rounds.region_roofline import compute_transfer_s
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.testbed.population import draw_population
+from coframe.testbed.population import SiteProfile, draw_population
 from coframe.testbed.summary import HOLDER_FRACTION, compute_quantile
 from coframe.testbed.workload import Link, Workload, load_workload
 
 
+def get_link(workload: Workload, first: str, second: str) -> Link:
+    return next((link for link in workload.links if {*link.between} == {first, second}), Link(between=(first, second)))
+
+
+def list_node_regions(workload: Workload, lost_region: str | None) -> list[str]:
+    return [region for region in workload.pool.list_regions() if region != lost_region]
+
+
+def compute_commit_s(workload: Workload, lost_region: str | None, region: str) -> float:
+    """Return the round trip from ``region`` to a majority of the nodes."""
+    links = [get_link(workload, region, other) for other in list_node_regions(workload, lost_region)]
+    return sorted(link.round_trip_ms / 1000 for link in links)[workload.pool.node_count // 2]
+
+
+def compute_least_commit_s(workload: Workload, lost_region: str | None) -> float:
+    return min(compute_commit_s(workload, lost_region, region) for region in list_node_regions(workload, lost_region))
+
+
+def compute_exchange_s(workload: Workload, lost_region: str | None, site: SiteProfile) -> float:
+    """Return the latency of one request of ``site`` that a majority must store."""
+    commit_s = max(compute_least_commit_s(workload, lost_region), compute_commit_s(workload, lost_region, site.region))
+    return site.round_trip_ms / 1000 + commit_s
+
+
 def compute_roofline(workload: Workload, lost_region: str | None, arguments: argparse.Namespace) -> dict[str, object]:
-    sites, links = draw_population(workload), {frozenset(link.between): link for link in workload.links}
-    node_regions = [region for region in workload.pool.list_regions() if region != lost_region]
-
-    def get_link(first: str, second: str) -> Link:
-        return links.get(frozenset((first, second)), Link(between=(first, second)))
-
-    def list_round_trips_s(region: str) -> list[float]:
-        return sorted(get_link(region, other).round_trip_ms / 1000 for other in node_regions)
-
-    def compute_commit_s(region: str) -> float:
-        return list_round_trips_s(region)[workload.pool.node_count // 2]
-
-    commit_s = min(map(compute_commit_s, node_regions))
+    sites, node_regions = draw_population(workload), list_node_regions(workload, lost_region)
+    commit_s = compute_least_commit_s(workload, lost_region)
     audits_s = [
         compute_transfer_s(arguments.answer_bytes, site.uplink_mbit_s)
-        + EXCHANGE_COUNT * (site.round_trip_ms / 1000 + max(commit_s, compute_commit_s(site.region)))
+        + EXCHANGE_COUNT * compute_exchange_s(workload, lost_region, site)
         for site in sites
     ]
     publication_s = 2 * commit_s  # The last verdict's second signature and its commit, then those of the result.
     download_bytes = HOLDER_FRACTION * arguments.update_bytes
-    egress_mbit_s = sum(get_link(lost_region or "", region).mbit_s or math.inf for region in set(node_regions))
+    egress_mbit_s = sum(get_link(workload, lost_region or "", region).mbit_s or math.inf for region in set(node_regions))
     download_s = max(
         compute_quantile(
             (compute_transfer_s(arguments.update_bytes, site.downlink_mbit_s) for site in sites), HOLDER_FRACTION
