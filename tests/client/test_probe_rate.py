@@ -25,6 +25,7 @@ def use_loop_time(monkeypatch):
 class ProbedPool:
     def __init__(self, status: int | None) -> None:
         self.statuses = dict.fromkeys(URLS, status)
+        self.first_node_latency_s = 0.0
         self.headers: dict[str, str] = {}
         self.probe_counts: Counter[str] = Counter()
         self.monitor = NodeMonitor(PoolIdentity("0" * 64, URLS, None))
@@ -32,6 +33,8 @@ class ProbedPool:
 
     async def _fetch_status(self, url: str) -> int | None:
         self.probe_counts[node_url := url.removesuffix("/ready")] += 1
+        if node_url == URLS[0]:
+            await asyncio.sleep(self.first_node_latency_s)
         self.monitor.record_advice(self.headers)
         return self.statuses[node_url]
 
@@ -73,10 +76,23 @@ def test_polls_leave_a_failed_node_soon_after_another_is_ready(earlier_status, m
     run_with_virtual_time(fail_first_node())
 
 
-def test_advice_about_another_node_does_not_expire_between_two_probes():
+@pytest.mark.parametrize(("is_idle", "latency_s", "has_failed"), [(True, 4, False), (True, 9, True), (False, 4, True)])
+def test_idle_site_opens_no_connection_to_other_nodes_after_a_short_delay(is_idle, latency_s, has_failed):
+    async def delay_first_node():
+        pool = ProbedPool(200)
+        pool.monitor.is_idle, pool.first_node_latency_s = is_idle, latency_s
+        assert await pool.poll_first_node(8) == has_failed
+        assert (URLS[1] in pool.probe_counts) == has_failed
+        await pool.monitor.close()
+
+    run_with_virtual_time(delay_first_node())
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_advice_about_another_node_does_not_expire_between_two_probes(is_idle):
     async def sample_advice():
         pool = ProbedPool(200)
-        pool.headers[AVOID_NODES_HEADER] = "1"
+        pool.headers[AVOID_NODES_HEADER], pool.monitor.is_idle = "1", is_idle
         polls = asyncio.create_task(pool.poll_first_node(10))
         while not (await asyncio.wait([polls], timeout=0.05))[0]:
             assert pool.monitor.is_avoided(1)

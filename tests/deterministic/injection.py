@@ -15,7 +15,7 @@ from structlog._config import BoundLoggerLazyProxy
 from coframe.aggregation.rules import CombiningRules
 from coframe.aggregation.update import UpdateCodec
 from coframe.client import attempt
-from coframe.client.http_session import create_session, measure_receive_idle_time
+from coframe.client.http_session import create_session
 from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import RoundFormat
@@ -24,7 +24,7 @@ from coframe.node.api.refusal_pauses import create_pause_middleware
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.storage.congestion import reset_connection
+from coframe.storage.congestion import measure_receive_idle_time, reset_connection
 from coframe.storage.crash_points import is_fault_injected
 from tests.deterministic import control
 from tests.deterministic.evaluation import ANSWER_SIZE, PAYLOAD_SIZE, SimulatedLoader, apply_update

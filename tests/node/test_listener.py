@@ -3,14 +3,17 @@ import socket
 import struct
 from contextlib import ExitStack
 
+import pytest
 import uvloop
 
+from coframe.node.api import listener as listener_module
 from coframe.node.api.listener import accept_in_batches
 
 CONNECTION_COUNT = 100
 
 
-def test_waiting_connections_are_accepted_within_few_iterations_of_the_event_loop():
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_waiting_connections_are_accepted_within_few_iterations_unless_the_worker_is_overloaded(is_overloaded):
     transports = []
 
     class Protocol(asyncio.Protocol):
@@ -21,7 +24,7 @@ def test_waiting_connections_are_accepted_within_few_iterations_of_the_event_loo
         server = await asyncio.get_running_loop().create_server(Protocol, "127.0.0.1", 0, backlog=2 * CONNECTION_COUNT)
         (listener,), iteration_count = server.sockets, 0
         with ExitStack() as stack:
-            stack.enter_context(accept_in_batches(listener.fileno(), Protocol))
+            stack.enter_context(accept_in_batches(listener.fileno(), Protocol, lambda: is_overloaded))
             for _ in range(CONNECTION_COUNT):
                 stack.enter_context(socket.create_connection(listener.getsockname()))
             while len(transports) < CONNECTION_COUNT:
@@ -31,10 +34,18 @@ def test_waiting_connections_are_accepted_within_few_iterations_of_the_event_loo
             closable.close()
         return iteration_count
 
-    assert uvloop.run(count_iterations()) < CONNECTION_COUNT / 4
+    assert (uvloop.run(count_iterations()) < CONNECTION_COUNT / 4) != is_overloaded
 
 
-def test_connections_that_were_closed_in_the_accept_queue_get_no_protocol():
+@pytest.mark.parametrize("fate", ["FIN", "RST", "expired"])
+def test_connections_that_closed_or_expired_in_the_accept_queue_get_no_protocol(fate, monkeypatch):
+    expired_addresses = set()
+
+    def get_queue_time(connection):
+        return 60.0 if fate == "expired" and connection.getpeername() in expired_addresses else 0.0
+
+    monkeypatch.setattr(listener_module, "measure_receive_idle_time", get_queue_time)
+
     async def list_accepted_addresses():
         addresses, is_accepted = [], asyncio.Event()
 
@@ -45,12 +56,16 @@ def test_connections_that_were_closed_in_the_accept_queue_get_no_protocol():
                 if addresses[-1] == live_address:
                     is_accepted.set()
 
-        with socket.create_server(("127.0.0.1", 0), backlog=2 * CONNECTION_COUNT) as listener:
-            for index in range(CONNECTION_COUNT):
-                with socket.create_connection(listener.getsockname()) as abandoned:
-                    abandoned.sendall(b"ClientHello")
-                    if index % 2:  # It ends with RST instead of FIN.
-                        abandoned.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        with socket.create_server(("127.0.0.1", 0), backlog=2 * CONNECTION_COUNT) as listener, ExitStack() as stack:
+            for _ in range(CONNECTION_COUNT):
+                abandoned = stack.enter_context(socket.create_connection(listener.getsockname()))
+                abandoned.sendall(b"ClientHello")
+                if fate == "RST":
+                    abandoned.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                if fate == "expired":
+                    expired_addresses.add(abandoned.getsockname())
+                else:
+                    abandoned.close()
             with socket.create_connection(listener.getsockname()) as live:
                 live.sendall(b"ClientHello")
                 live_address = live.getsockname()

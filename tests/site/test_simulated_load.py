@@ -113,7 +113,10 @@ async def test_round_has_the_same_connections_and_requests(pool, logs_path, tmp_
     assert await measure_second_round(other_pool, create_worker_runner(tmp_path / "worker", 1)) == expected
 
 
-async def test_each_idle_site_has_one_connection_for_each_poll_and_one_for_its_probes(pool, logs_path, tmp_path):
+async def test_each_idle_site_has_one_connection_for_each_poll_and_one_for_its_probes(
+    pool, logs_path, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("coframe.client.node_monitor.IDLE_PROBE_INTERVAL_S", 0.0)
     daemon_counts = await measure_idle_connections(pool, create_daemon_runner(tmp_path / "daemon", logs_path), 1)
     assert set(daemon_counts.values()) == {1}
     worker_counts = await measure_idle_connections(pool, create_worker_runner(tmp_path / "worker", 2), 2)

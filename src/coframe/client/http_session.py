@@ -2,11 +2,9 @@
 
 import asyncio
 import errno
-import math
 import re
 import socket
 import ssl
-import struct
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -30,7 +28,6 @@ _SSL_CONTEXT_PATTERN = re.compile(r" ssl:(?:<[^>]*>|default)")
 READ_BUFFER_BYTES = 1
 TCP_KEEPALIVE_INTERVAL_S = 5
 TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
-_LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
 
 transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar("transport_observer")
 """Gets the transport of each request that the current task sends."""
@@ -63,15 +60,6 @@ def pause_reading(transport: asyncio.Transport | None) -> Iterator[None]:
     finally:
         if transport is not None and not transport.is_closing():
             transport.resume_reading()
-
-
-def measure_receive_idle_time(connection: socket.socket | None) -> float:
-    """Return the seconds since data last arrived. It shows interim replies, which aiohttp drops."""
-    if connection is not None:
-        with suppress(OSError, ValueError):  # uvloop raises the latter for a closed socket.
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
-            return float(_LAST_DATA_RECEIVED_MS.unpack(info)[0] / 1000)
-    return math.inf
 
 
 @cache

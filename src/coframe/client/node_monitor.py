@@ -21,10 +21,12 @@ DISTANCE_TARGET = "/health"  # The node answers it without any I/O.
 PROBE_REUSE_S = 0.3
 PROBE_TIMEOUT_S = 10.0
 POLL_PROBE_INTERVAL_S = 2.0  # Between the probes of a ready node on which a site has only long polls.
+IDLE_PROBE_INTERVAL_S = 5.0  # The same, while the site is idle.
 RECOVERY_PROBE_POLICY = RetryPolicy(1.0, 8.0, growth_factor=1.5, jitter_fraction=0.5)
 GRACE_PERIOD_S = 0.6
+IDLE_GRACE_PERIOD_S = 5.0
 LATENCY_FACTOR = 4
-ADVICE_LIFETIME_S = POLL_PROBE_INTERVAL_S + 1.0  # The next probe's reply renews the advice before it expires.
+ADVICE_MARGIN_S = 1.0  # Advice outlasts the interval between probes by this much, so that the next reply renews it.
 # A probe that succeeded after this long shows a saturated node, for SATURATION_LIFETIME_S.
 MIN_SATURATED_LATENCY_S = GRACE_PERIOD_S
 SATURATION_LIFETIME_S = 20.0
@@ -53,6 +55,7 @@ class NodeMonitor:
         self._session: aiohttp.ClientSession | None = None
         self._nodes = [_NodeState(url) for url in identity.node_urls]
         self._node_count = len(self._nodes)
+        self.is_idle = False  # Whether the site waits for a round or trains, so that a late failover costs little.
         self.distances = NodeDistances(self._is_answering, identity.node_urls)
 
     def get_node_urls(self) -> list[str]:
@@ -100,7 +103,7 @@ class NodeMonitor:
     def record_advice(self, reply_headers: Mapping[str, str]) -> None:
         for node_index in parse_node_indices(reply_headers.get(AVOID_NODES_HEADER, "")):
             if node_index < self._node_count:
-                self._nodes[node_index].avoided_until = time.monotonic() + ADVICE_LIFETIME_S
+                self._nodes[node_index].avoided_until = time.monotonic() + self._get_poll_interval() + ADVICE_MARGIN_S
         if RELEASE_HEADER in reply_headers:  # Otherwise a proxy has answered.
             self.distances.record_checking_nodes(parse_node_indices(reply_headers.get(CHECKING_NODES_HEADER, "")))
 
@@ -131,7 +134,7 @@ class NodeMonitor:
         If no node is ready, the cause is an election, the client's own link or general overload, and a failover
         would only discard the bytes that were already sent. ``extra_timeout_s`` applies only to an unanswered probe.
         """
-        if not self._needs_probe(node_index, is_poll):
+        if not self._needs_probe(node_index, is_poll) or (self.is_idle and await self._wait_for_readiness(node_index)):
             return False
         probe = self._start_probe(node_index)
         await asyncio.wait([probe], timeout=grace_period_s)
@@ -159,13 +162,27 @@ class NodeMonitor:
         self.suspect_node(node_index)
         return True
 
+    def _get_poll_interval(self) -> float:
+        return IDLE_PROBE_INTERVAL_S if self.is_idle else POLL_PROBE_INTERVAL_S
+
     def _needs_probe(self, node_index: int, is_poll: bool) -> bool:
         """While no node is ready, only the background probes run: their backoff lets an overloaded pool recover."""
         if all(node.failure_count for node in self._nodes[: self._node_count]):
             return False
         node = self._nodes[node_index]
-        is_recently_ready = not node.is_suspected and time.monotonic() - node.probe_ended_at < POLL_PROBE_INTERVAL_S
+        is_recently_ready = not node.is_suspected and time.monotonic() - node.probe_ended_at < self._get_poll_interval()
         return not (is_poll and is_recently_ready and not self.is_avoided(node_index))
+
+    async def _wait_for_readiness(self, node_index: int) -> bool:
+        """Return whether the node is ready within IDLE_GRACE_PERIOD_S.
+
+        A probe of the other nodes costs each a handshake. From all sites at once, those would delay the next probes.
+        """
+        deadline, probe = time.monotonic() + IDLE_GRACE_PERIOD_S, self._start_probe(node_index)
+        await asyncio.wait([probe], timeout=IDLE_GRACE_PERIOD_S)
+        if probe.done() and not probe.result():
+            await asyncio.sleep(deadline - time.monotonic())
+        return probe.done() and not self.is_suspected(node_index)
 
     async def _wait_for_other_node(self, node_index: int, own_probe: asyncio.Task[bool]) -> int | None:
         """Return the first other node that is ready; None if none is, or if ``own_probe`` succeeds first."""

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from coframe.client.attempt import Attempt, ClientState
-from coframe.client.http_session import measure_receive_idle_time
 from coframe.client.node_monitor import GRACE_PERIOD_S
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.congestion import measure_receive_idle_time
 
 PROBE_INTERVAL_S = 0.5
 MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies, except in a download.
@@ -77,7 +77,8 @@ class Watchdog:
                 avoided_at = min(avoided_at, time.monotonic())
                 limit_s = SLOW_NODE_GRACE_S if attempt.upload_duration_s or is_poll else 0.0
                 limit_s += monitor.get_saturation_timeout() if is_poll else 0.0
-                if has_failed or time.monotonic() - avoided_at >= limit_s:
+                # An idle site's polls move as each ends, so that a slow node's sites do not all connect at once.
+                if has_failed or (time.monotonic() - avoided_at >= limit_s and not (is_poll and monitor.is_idle)):
                     return StallError("the pool reports that the node is slow or lost")
             elif is_poll:
                 avoided_at = math.inf

@@ -394,6 +394,7 @@ class SiteClient(PoolFollower):
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
         epoch = self._submission_epoch = self.witness.get_epoch()
         self._newest_submission = submission
+        self.pool.connection.monitor.is_idle = False
         self.pool.connection.set_uploading(True)
         status = await self.pool.submit_payload(submission.commitment, submission.payload, before_chunk)
         commitment = submission.commitment.message

@@ -129,6 +129,7 @@ class PoolFollower:
 
         If the round is open, the site holds its base weights.
         """
+        self.pool.connection.monitor.is_idle = True
         while True:
             epoch = self.witness.get_epoch()
             if (status := await self._poll_round(self._get_last_round())) is None:
@@ -297,6 +298,7 @@ class PoolFollower:
 
         ``on_recovery`` is awaited whenever the pool resumes with the round still open. Raises ``RoundAbandonedError``.
         """
+        self.pool.connection.monitor.is_idle = False
         self.pool.connection.set_uploading(False)
         self.pool.connection.return_to_first_node()
         if self.store.state.record_epoch is UNSET and (epoch := self.witness.get_epoch()) is not None:

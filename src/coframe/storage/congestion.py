@@ -1,6 +1,7 @@
 """The congestion control of the sockets that carry uploads, shards and downloads."""
 
 import asyncio
+import math
 import socket
 import struct
 from contextlib import suppress
@@ -14,6 +15,7 @@ MAX_NAME_SIZE = 16
 MIN_LONG_NODE_PATH_S = 0.025
 MIN_LONG_SITE_PATH_S = 0.06  # Hundreds of sites share a node's link, so each needs less of it.
 _MIN_ROUND_TRIP_US = struct.Struct("=148xI")  # tcpi_min_rtt of Linux's struct tcp_info.
+_LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
 _NO_SAMPLE = 0xFFFFFFFF
 _NO_LINGER = struct.pack("ii", 1, 0)
 
@@ -22,6 +24,15 @@ class SocketOptions(Protocol):
     def getsockopt(self, level: int, option: int, size: int, /) -> bytes: ...
 
     def setsockopt(self, level: int, option: int, value: bytes, /) -> None: ...
+
+
+def measure_receive_idle_time(connection: socket.socket | None) -> float:
+    """Return the seconds since data last arrived. It shows interim replies, which aiohttp drops."""
+    if connection is not None:
+        with suppress(OSError, ValueError):  # uvloop raises the latter for a closed socket.
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
+            return float(_LAST_DATA_RECEIVED_MS.unpack(info)[0] / 1000)
+    return math.inf
 
 
 def _replace_bbr(connection: SocketOptions) -> None:

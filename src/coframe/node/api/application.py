@@ -112,8 +112,13 @@ async def translate_errors(
         return build_refusal(Reason.STORAGE_FULL if is_full else Reason.UNAVAILABLE, f"this node failed: {error}")
 
 
-def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes: Iterable[Route]) -> web.Application:
-    request_slots = RequestSlots()
+def create_application(
+    context: ApiContext,
+    guard: ConnectionGuard,
+    extra_routes: Iterable[Route],
+    request_slots: RequestSlots | None = None,
+) -> web.Application:
+    request_slots = request_slots or RequestSlots()
 
     def verify_request(request: web.Request) -> Call:
         header, pool = request.headers.get("Authorization", ""), context.runtime.identity.pool_id
@@ -121,7 +126,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
 
     async def handle_route(route: Route, request: web.Request) -> web.StreamResponse:
         if route.method != "PUT":  # An upload waits for its permit instead.
-            await request_slots.wait_for_slot()
+            await request_slots.wait_for_request_slot()
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)
@@ -164,7 +169,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
 
     async def handle_readiness(request: web.Request) -> web.Response:
         guard.record_request(request)
-        request_slots.record_probe()
+        await request_slots.wait_for_probe_slot()
         context.view.require_contact()
         with suppress(TimeoutError):
             async with asyncio.timeout(ALARM_CHECK_TIMEOUT_S):

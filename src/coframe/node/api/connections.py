@@ -1,6 +1,7 @@
 """Bounds the connections that no member has used, so that idle or trickling ones cannot exhaust a worker."""
 
 import time
+from collections.abc import Callable
 
 from aiohttp import web
 from aiohttp.web_protocol import RequestHandler
@@ -9,6 +10,7 @@ from coframe.concurrency.ticks import wait_for_tick
 
 ANONYMOUS_TIMEOUT_S = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 2048
+PROBE_CONNECTIONS_PER_MEMBER = 3  # In addition. Probes are not signed, and a site of release 0.5.0 has three monitors.
 MAX_CONNECTIONS_PER_MEMBER = 128
 SWEEP_INTERVAL_S = 1.0
 
@@ -16,7 +18,8 @@ SWEEP_INTERVAL_S = 1.0
 class ConnectionGuard:
     """The protocol factory of the API port. Beyond a limit it closes the oldest connection, never the newest."""
 
-    def __init__(self) -> None:
+    def __init__(self, count_members: Callable[[], int] = lambda: 0) -> None:
+        self._count_members = count_members
         self._anonymous: dict[RequestHandler, float] = {}  # To the time of the last request.
         self._evicted: dict[RequestHandler, float] = {}  # They had no transport yet, as during a TLS handshake.
         self._by_member: dict[str, dict[RequestHandler, None]] = {}
@@ -26,7 +29,7 @@ class ConnectionGuard:
             raise RuntimeError("the runner is not set up")
         protocol = runner.server()
         self._anonymous[protocol] = time.monotonic()
-        if len(self._anonymous) > MAX_ANONYMOUS_CONNECTIONS:
+        if len(self._anonymous) > MAX_ANONYMOUS_CONNECTIONS + PROBE_CONNECTIONS_PER_MEMBER * self._count_members():
             oldest = next(iter(self._anonymous))
             if oldest.transport is None:
                 self._evicted[oldest] = self._anonymous[oldest]

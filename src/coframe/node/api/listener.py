@@ -12,9 +12,11 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from coframe.concurrency.tasks import start_task
+from coframe.storage.congestion import measure_receive_idle_time
 
 ACCEPT_BATCH_SIZE = 16  # Their handshakes delay the established connections by about 40 ms.
 MAX_SHED_COUNT = 1024  # In one batch. Each takes about 10 microseconds.
+MAX_QUEUE_TIME_S = 4.0  # Well below the 10 s after which a site abandons a probe.
 
 
 def _is_closed_by_peer(connection: socket.socket) -> bool:
@@ -25,20 +27,25 @@ def _is_closed_by_peer(connection: socket.socket) -> bool:
 
 
 @contextmanager
-def accept_in_batches(listener_descriptor: int, create_protocol: Callable[[], asyncio.BaseProtocol]) -> Iterator[None]:
+def accept_in_batches(
+    listener_descriptor: int,
+    create_protocol: Callable[[], asyncio.BaseProtocol],
+    is_overloaded: Callable[[], bool] = lambda: False,
+) -> Iterator[None]:
     """Accept from a server's socket beside the server itself, which still handles a lack of file descriptors.
 
-    A connection whose client gave up in the accept queue gets no handshake. Otherwise a queue that is longer than the
-    clients' timeout would never drain, since every handshake would be for a closed connection.
+    A connection gets no handshake if its client has closed it, or if it has waited for MAX_QUEUE_TIME_S. Otherwise the
+    queue would grow to the clients' timeout, and every handshake would be for a client that is about to give up.
+    While ``is_overloaded``, a batch is one connection: a site whose probe times out would need another handshake.
     """
     loop = asyncio.get_running_loop()
 
     def accept_batch(listener: socket.socket) -> None:
-        accepted_count = shed_count = 0
+        accepted_count, shed_count, batch_size = 0, 0, 1 if is_overloaded() else ACCEPT_BATCH_SIZE
         with suppress(OSError):
-            while accepted_count < ACCEPT_BATCH_SIZE and shed_count < MAX_SHED_COUNT:
+            while accepted_count < batch_size and shed_count < MAX_SHED_COUNT:
                 connection, _address = listener.accept()
-                if _is_closed_by_peer(connection):
+                if _is_closed_by_peer(connection) or measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S:
                     connection.close()
                     shed_count += 1
                 else:

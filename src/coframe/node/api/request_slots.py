@@ -1,32 +1,51 @@
-"""Divides the iterations of an API worker's event loop between the members' requests and the readiness probes."""
+"""Bounds the requests that start in one iteration of an API worker's event loop, which keeps an iteration short.
+
+A read of etcd takes several iterations, and each accepts only a batch of connections. With long iterations a node
+would report that it has no quorum, and its sites would add the load of a failover.
+"""
 
 import asyncio
 
-# Probes, peers and etcd would otherwise wait for a whole burst, and the node would count as slow.
-REQUESTS_PER_ITERATION = 2
+REQUESTS_PER_ITERATION = 2  # Probes, peers and etcd would otherwise wait for a whole burst.
+PROBES_PER_ITERATION = 32
 PROBES_PER_EXTRA_REQUEST = 4  # They take about as long as one signed request.
+EXTRA_REQUESTS_PER_CONNECTION = 2  # They take less time than its handshake.
 
 
 class RequestSlots:
-    """A probe never waits. Instead it lets further requests start, so probes get at most half of the time."""
+    """A probe waits only for other probes. Probes and handshakes let further requests start, and so starve none."""
 
     def __init__(self) -> None:
-        self._slots = asyncio.Semaphore(REQUESTS_PER_ITERATION)
+        self._request_slots = asyncio.Semaphore(REQUESTS_PER_ITERATION)
+        self._probe_slots = asyncio.Semaphore(PROBES_PER_ITERATION)
         self._probe_count = 0
         self._extra_count = 0  # Slots beyond REQUESTS_PER_ITERATION. Each is used once.
 
-    async def wait_for_slot(self) -> None:
-        await self._slots.acquire()
-        asyncio.get_running_loop().call_soon(self._release_slot)
+    async def wait_for_request_slot(self) -> None:
+        await self._request_slots.acquire()
+        asyncio.get_running_loop().call_soon(self._release_request_slot)
 
-    def record_probe(self) -> None:
+    async def wait_for_probe_slot(self) -> None:
+        await self._probe_slots.acquire()
+        asyncio.get_running_loop().call_soon(self._probe_slots.release)
         self._probe_count += 1
-        if self._probe_count % PROBES_PER_EXTRA_REQUEST == 0 and self._slots.locked():
-            self._extra_count += 1
-            self._slots.release()
+        if self._probe_count % PROBES_PER_EXTRA_REQUEST == 0:
+            self._add_request_slot()
 
-    def _release_slot(self) -> None:
+    def has_waiting_probes(self) -> bool:
+        return self._probe_slots.locked()
+
+    def record_connection(self) -> None:
+        for _ in range(EXTRA_REQUESTS_PER_CONNECTION):
+            self._add_request_slot()
+
+    def _add_request_slot(self) -> None:
+        if self._request_slots.locked():
+            self._extra_count += 1
+            self._request_slots.release()
+
+    def _release_request_slot(self) -> None:
         if self._extra_count:
             self._extra_count -= 1
         else:
-            self._slots.release()
+            self._request_slots.release()

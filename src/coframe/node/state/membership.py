@@ -63,6 +63,9 @@ class Membership:
             self.change_count += 1
             self._changes.notify()
 
+    def count_members(self) -> int:
+        return len(self._by_name)
+
     def list_members(self) -> list[Member]:
         """Return this process's copy, sorted by name."""
         return [self._by_name[name] for name in sorted(self._by_name)]

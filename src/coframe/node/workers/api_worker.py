@@ -16,6 +16,7 @@ from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.listener import accept_in_batches
 from coframe.node.api.log_routes import follow_log
+from coframe.node.api.request_slots import RequestSlots
 from coframe.node.api.routing import Router
 from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
@@ -46,8 +47,9 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         runtime.blobs.serve_peers(),
         ControlClient(runtime) as control,
     ):
-        settings, ledger, guard = runtime.settings, Ledger(runtime.metadata, runtime.keys), ConnectionGuard()
+        settings, ledger = runtime.settings, Ledger(runtime.metadata, runtime.keys)
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
+        guard = ConnectionGuard(membership.count_members)
         await ledger.log.load()
         await wait_for_cluster_version(runtime.metadata)
         admission = Admission(runtime, ledger, view, records)
@@ -56,7 +58,8 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         signatures = SignatureCache(runtime, ledger, view, records, control)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
         dashboard = Dashboard(context, control, worker_index)
-        application = create_application(context, guard, dashboard.signed_routes)
+        request_slots = RequestSlots()
+        application = create_application(context, guard, dashboard.signed_routes, request_slots)
         dashboard.attach(application, guard)
         application.on_response_prepare.append(router.add_header)
         application.on_response_prepare.append(_select_congestion_control)
@@ -70,9 +73,12 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             shutdown_timeout=0.1,
         )
         await runner.setup()
-        create_protocol = wrap_server_protocol(
-            partial(guard.create_protocol, runner), runtime.api_ssl_context, ANONYMOUS_TIMEOUT_S
-        )
+
+        def create_http_protocol() -> asyncio.BaseProtocol:
+            request_slots.record_connection()
+            return guard.create_protocol(runner)
+
+        create_protocol = wrap_server_protocol(create_http_protocol, runtime.api_ssl_context, ANONYMOUS_TIMEOUT_S)
         server = await asyncio.get_running_loop().create_server(
             create_protocol,
             settings.api_bind_host,
@@ -83,7 +89,9 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         acceptors = ExitStack()
         try:
             for listener in server.sockets:
-                acceptors.enter_context(accept_in_batches(listener.fileno(), create_protocol))
+                acceptors.enter_context(
+                    accept_in_batches(listener.fileno(), create_protocol, request_slots.has_waiting_probes)
+                )
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
