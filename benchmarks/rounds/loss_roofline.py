@@ -50,7 +50,9 @@ def compute_roofline(workload: Workload, lost_region: str | None, arguments: arg
     ]
     publication_s = 2 * commit_s  # The last verdict's second signature and its commit, then those of the result.
     download_bytes = HOLDER_FRACTION * arguments.update_bytes
-    egress_mbit_s = sum(get_link(workload, lost_region or "", region).mbit_s or math.inf for region in set(node_regions))
+    egress_mbit_s = sum(
+        get_link(workload, lost_region or "", region).mbit_s or math.inf for region in set(node_regions)
+    )
     download_s = max(
         compute_quantile(
             (compute_transfer_s(arguments.update_bytes, site.downlink_mbit_s) for site in sites), HOLDER_FRACTION

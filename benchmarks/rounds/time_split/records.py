@@ -75,7 +75,9 @@ class Machine:
         self._times_s = np.array([sample["time_s"] for sample in self._samples]) + self.clock_offset_s
         self.spans = [span for path in directory.glob("spans-*.jsonl") for span in self._read_spans(path)]
         events = read_json_lines(directory / "monitor.jsonl") if self.is_node else []
-        self.fault_times_s = [item["time_s"] + self.clock_offset_s for item in events if item.get("phase") == "injected"]
+        self.fault_times_s = [
+            item["time_s"] + self.clock_offset_s for item in events if item.get("phase") == "injected"
+        ]
 
     def _read_spans(self, path: Path) -> Iterable[Span]:
         rows, offset_s = read_json_lines(path), self.clock_offset_s

@@ -72,7 +72,9 @@ class RoundReport:
                     sizes[path] = max(sizes[path], item.sent_bytes)
             pause_s = sum(span.duration_s for span in site.spans["pause"] if span.end_s > site.receipt_s)
             exchanges_s = EXCHANGE_COUNT * compute_exchange_s(workload, self.lost_region, site.profile)
-            return pause_s + proving_s + exchanges_s + compute_transfer_s(sum(sizes.values()), site.profile.uplink_mbit_s)
+            return (
+                pause_s + proving_s + exchanges_s + compute_transfer_s(sum(sizes.values()), site.profile.uplink_mbit_s)
+            )
 
         def compute_answer_s(site: SiteRound) -> float:
             delay_s = site.get_start_s("submit") - site.get_end_s("prepare")
@@ -141,11 +143,21 @@ class RoundReport:
             ]
             disk = f"{node.get_rate('disk_busy_s', window):.0%}, {node.get_rate('written_bytes', window) / 1e6:.0f}"
             rows.append((node.name, *cores, node.get_peak_rate("busy_s", window), *links, disk))
-        header = ("Node", *roles, "Other", "Stolen", "Idle", "Peak busy", "In, Mbit/s: mean, peak", "Out", "Disk busy, MB/s")
+        header = (
+            "Node",
+            *roles,
+            "Other",
+            "Stolen",
+            "Idle",
+            "Peak busy",
+            "In, Mbit/s: mean, peak",
+            "Out",
+            "Disk busy, MB/s",
+        )
         print_table(f"The nodes' cores {title} ({window[1] - window[0]:.1f} s)", header, rows)
         cells = []
         for first, second in combinations(range(len(self.run.nodes)), 2):
-            least_s, half_s, last_s = list_quantiles(self.run.nodes[first].list_round_trips_s(second, window), 0, 0.5, 1)
+            half_s, last_s = list_quantiles(self.run.nodes[first].list_round_trips_s(second, window), 0.5, 1)
             cells.append(f"{first}-{second}: {half_s * 1000:.0f}, {last_s * 1000:.0f}")
         print(f"\nRound trips between nodes in ms, median and highest: {'; '.join(cells)}")
 
@@ -168,10 +180,21 @@ class RoundReport:
     def print_closing(self) -> None:
         origin_s = max(self.last_answer_s, self.closed_s)
         window, rows = (origin_s - 1.5, self.most_held_s + 1), []
-        names = ("evaluation", "record_verdict", "close_round", "end_round", "result", "stage", "import_sum", "swap_log_state")
+        names = (
+            "evaluation",
+            "record_verdict",
+            "close_round",
+            "end_round",
+            "result",
+            "stage",
+            "import_sum",
+            "swap_log_state",
+        )
         for span in self.run.list_spans(names, window):
             if span.duration_s >= 0.02:
-                rows.append((span.machine.name, span.name, span.tag or "", span.start_s - origin_s, span.end_s - origin_s))
+                rows.append(
+                    (span.machine.name, span.name, span.tag or "", span.start_s - origin_s, span.end_s - origin_s)
+                )
         title = "The nodes, s after the last answer or the close"
         print_table(title, ("Node", "Span", "Of", "Start", "End"), sorted(rows, key=lambda row: row[3:]))
         times = [site.list_phase_times_s() for site in self.sites]
@@ -180,15 +203,24 @@ class RoundReport:
         phases["Acknowledgement at a node"] = [span.start_s for span in witnesses]
         phases["Acknowledgement in etcd"] = [span.end_s for span in witnesses]
         rows = [
-            (name, len(values), *list_quantiles(values, 1 / len(values), 0.5, 0.9, HOLDER_FRACTION, 1, origin_s=origin_s))
+            (
+                name,
+                len(values),
+                *list_quantiles(values, 1 / len(values), 0.5, 0.9, HOLDER_FRACTION, 1, origin_s=origin_s),
+            )
             for name, values in phases.items()
             if values
         ]
         print_table("The sites, s after the same", ("Phase", "Count", "First", "50%", "90%", "95%", "Last"), rows)
 
     def print_downloads(self) -> None:
-        holders = sorted((site for site in self.sites if site.held_s and site.spans["download"]), key=lambda s: s.held_s)
-        groups = {f"Region {name}": [s for s in holders if s.profile.region == name] for name in sorted(set(self.run.workload.pool.list_regions()))}
+        holders = sorted(
+            (site for site in self.sites if site.held_s and site.spans["download"]), key=lambda s: s.held_s
+        )
+        groups = {
+            f"Region {name}": [s for s in holders if s.profile.region == name]
+            for name in sorted(set(self.run.workload.pool.list_regions()))
+        }
         groups["90th to 95th percentile"] = holders[len(holders) * 90 // 100 : len(holders) * 95 // 100]
         groups["Last 5%"] = holders[len(holders) * 95 // 100 :]
         rows, origin_s = [], max(self.last_answer_s, self.closed_s)
@@ -208,13 +240,23 @@ class RoundReport:
                 downlink_mbit_s = compute_quantile((site.profile.downlink_mbit_s for site in sites), 0.5)
                 means_s = [fmean(split[name] for split in splits) for name in splits[0]]
                 rows.append((title, dict(sorted(regions.items())), round(downlink_mbit_s), *means_s))
-        header = ("Sites", "Regions", "Median Mbit/s", "Before the download", "Applying", "Own downlink", "Network and node", "Finality")
+        header = (
+            "Sites",
+            "Regions",
+            "Median Mbit/s",
+            "Before the download",
+            "Applying",
+            "Own downlink",
+            "Network and node",
+            "Finality",
+        )
         print_table("From the same until a site holds the revision, mean s", header, rows)
 
     def print_last_sites(self) -> None:
         """A site's cause is the activity in which it exceeds the median site by the most."""
         splits = {
-            site.profile.name: site.split_time((self.opened_s, self._get_answer_s(site)), math.inf) for site in self.answered
+            site.profile.name: site.split_time((self.opened_s, self._get_answer_s(site)), math.inf)
+            for site in self.answered
         }
         names = list(next(iter(splits.values())))
         medians_s = {name: compute_quantile((split[name] for split in splits.values()), 0.5) for name in names}
@@ -238,7 +280,9 @@ class RoundReport:
         print_table("The last sites", header, rows)
 
     def print_tables(self) -> None:
-        faults_s = [time_s for node in self.run.nodes for time_s in node.fault_times_s if is_within(time_s, self.window)]
+        faults_s = [
+            time_s for node in self.run.nodes for time_s in node.fault_times_s if is_within(time_s, self.window)
+        ]
         fault = f"region {self.lost_region} lost at {min(faults_s) - self.opened_s:.1f} s" if faults_s else "healthy"
         print(f"\n## Round {self.summary['round']}: {fault}\n")
         names = ("accepted_count", "refusals", "overhead_s", "publish_s", "round_s", "ack_p99_s", "max_receipt_gap_s")

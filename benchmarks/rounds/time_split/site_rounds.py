@@ -63,10 +63,15 @@ class SiteRound:
             "Computing: audit answers": list_intervals("prove"),
             "On disk: the site's state": list_intervals("save_state"),
             "On disk: weights hashed, payload written": list_intervals("prepare"),
-            "Waiting: the workload's arrival delay": [(self.get_end_s("prepare") or 0, self.get_start_s("submit") or 0)],
+            "Waiting: the workload's arrival delay": [
+                (self.get_end_s("prepare") or 0, self.get_start_s("submit") or 0)
+            ],
             "Waiting: a straggler's pause": list_intervals("pause"),
             "Sending: paced by its own uplink": [
-                interval for name in ("submit", "audit") for s in self.spans[name] for interval in s.list_intervals("own_link")
+                interval
+                for name in ("submit", "audit")
+                for s in self.spans[name]
+                for interval in s.list_intervals("own_link")
             ],
             "Waiting: a request that failed": [(item.started_s, item.time_s) for item in failures],
             "Sending: round trip, shared link or node": [
@@ -82,12 +87,18 @@ class SiteRound:
 
 
 def collect_site_rounds(run: Run, round_number: int, window: Interval) -> list[SiteRound]:
-    rounds, observed = {name: SiteRound(site) for name, site in run.sites.items()}, run.observations.rounds[round_number]
+    rounds, observed = (
+        {name: SiteRound(site) for name, site in run.sites.items()},
+        run.observations.rounds[round_number],
+    )
     for span in run.list_spans(SPAN_NAMES, window):
         rounds[span.tag].spans[span.name].append(span)
     for event in run.events:
         if isinstance(event, RequestEnded) and event.client in rounds and is_within(event.time_s, window):
             rounds[event.client].requests.append(event)
     for name, item in rounds.items():
-        item.receipt_s, item.held_s = min(observed.sites[name].receipts.values(), default=None), observed.held_s.get(name)
+        item.receipt_s, item.held_s = (
+            min(observed.sites[name].receipts.values(), default=None),
+            observed.held_s.get(name),
+        )
     return list(rounds.values())
