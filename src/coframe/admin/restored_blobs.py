@@ -14,7 +14,6 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.node.settings import SETTINGS_FILE_NAME, NodeSettings
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.protocol.retention_window import list_next_references
 from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.blobs.archive import format_key, open_archive
 from coframe.storage.blobs.directory import PieceDirectory
@@ -93,10 +92,7 @@ class BlobPlacement:
         if any(item.archive_url != options[0].archive_url for item in options):
             return blobs
         old_reports = {result.message.report for result in results[:-MIN_LOCAL_REPORT_COUNT]}
-        last_report = self._backup.read_last_report()
-        local_blobs = (self._required_blobs - old_reports).union(
-            list_next_references(last_report) if last_report else ()
-        )
+        local_blobs = self._required_blobs - old_reports
         candidates = [blob for blob in blobs if blob.round_number and blob not in local_blobs]
         try:
             with ThreadPoolExecutor(1) as executor:  # The caller's thread may have a running event loop.
