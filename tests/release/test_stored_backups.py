@@ -153,8 +153,8 @@ async def test_upgrade_on_a_snapshot_that_lacks_a_revision_of_the_earlier_releas
                 await pool.run_command("resume")
                 assert "No round opens yet" in await pool.run_command("status")
                 await pool.upgrade_site()
-            await pool.run_command("reconcile")  # A pool without witnesses recovers only with its administrator.
-            head = await pool.publish_round(3)
+            async with Witness(pool.administrator):  # A pool without witnesses recovers only with its administrator.
+                head = await pool.publish_round(3)
             assert (head.parent_hash, head.base_revision) == (pool.revision_hashes[2], 2)
 
 
@@ -170,11 +170,11 @@ async def test_upgrade_stops_at_a_site_that_holds_another_revision_with_the_numb
         head = (await pool.administrator.get_head()).message
         sibling = shared_key.sign_message(replace(head, round_number=head.round_number + 1))
         async with Witness(client, supply_data=supply_sibling) as witness:
-            await witness.synchronize_log()
+            await witness.fetch_current_log()
             with pytest.raises(CoframeError, match="a site holds another revision 2"):
                 await pool.run_command("reconcile")
             await pool.run_command("reconcile", "--abandon-sites")
-            await witness.synchronize_log()
+            await witness.fetch_current_log()
         assert "discontinuity" in await pool.run_command("status")
         await pool.upgrade_site()
         await pool.upgrade_format()
