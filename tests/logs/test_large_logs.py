@@ -62,7 +62,8 @@ ARMS_OPTIONS, ARMS_TRANSITION_COUNT = LogOptions(camera="top", frame_size=(4, 4)
 
 def lower_limits(monkeypatch, batch_episode_count=BATCH_EPISODE_COUNT):
     monkeypatch.setattr(listing, "BATCH_EPISODE_COUNT", batch_episode_count)
-    monkeypatch.setattr(site_inputs, "MIN_SAMPLED_FRAME_COUNT", 0)
+    for name in ("MIN_SAMPLED_FRAME_COUNT", "MIN_EVALUATION_EPISODE_COUNT", "MIN_TRAINING_EPISODE_COUNT"):
+        monkeypatch.setattr(site_inputs, name, 0)
     monkeypatch.setattr(site_logs, "secrets", SimpleNamespace(token_bytes=np.random.default_rng(0).bytes))
     for name in ("PAGE_ENTRY_COUNT", "_MAX_PAGE_ENTRY_COUNT", "_MIN_PAGE_EPISODE_COUNT"):
         monkeypatch.setattr(catalog, name, 50)

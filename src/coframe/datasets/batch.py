@@ -14,9 +14,9 @@ from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, KeyCache, comput
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.features import FeatureReader
-from coframe.datasets.held_out import BatchScope, HeldOutSplit, add_copies
+from coframe.datasets.held_out import BatchScope, HeldOutSplit
 from coframe.datasets.logs import Logs
-from coframe.datasets.matching import match_logs
+from coframe.datasets.matching import MismatchError, match_logs
 from coframe.datasets.naming import format_names
 from coframe.datasets.options import SamplingWeights
 from coframe.datasets.reader import LogError, Values, require_store
@@ -52,11 +52,10 @@ class EpisodeBatch:
     def __init__(self, logs: Logs, settings: BatchSettings, evaluation_batch: "EpisodeBatch | None" = None) -> None:
         """Raises MismatchError if the logs do not have the stem's inputs.
 
-        A later batch takes from `evaluation_batch` the step, and the keys of the episodes that `held_out` names.
+        A later batch takes from `evaluation_batch` the step.
         """
         self._settings, self._split = settings, settings.split
         self.step: Step
-        self.named_keys: EpisodeKeys = evaluation_batch.named_keys if evaluation_batch else NO_KEYS
         step = evaluation_batch.step if evaluation_batch else None
         scope = BatchScope.TRAINING if evaluation_batch else BatchScope.EVALUATION
         self._scope, split = BatchScope.ALL if logs.listing.is_complete else scope, settings.split
@@ -80,13 +79,7 @@ class EpisodeBatch:
         self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
             episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache
         )
-        self.is_assigned, exclusions = ~is_ambiguous, []
-        if logs.options.held_out:
-            is_named, unmatched = logs.find_named_episodes(logs.options.held_out)
-            if unmatched and self._scope == BatchScope.EVALUATION:
-                exclusions.append(f"`held_out` has {format_names(unmatched)}, which names no episode of the sample")
-            is_named, self.named_keys = add_copies(is_named, copy_keys, self.named_keys)
-            self.is_held_out |= is_named
+        self.is_assigned, exclusions = ~is_ambiguous, self._hold_out_named_episodes(split, copy_keys)
         self.is_assigned[list(problems)] = False
         if is_ambiguous.any():
             first = episodes[int(is_ambiguous.argmax())]
@@ -101,6 +94,26 @@ class EpisodeBatch:
             exclusions.append(f"{message}; they are left out until the next rescan")
         logs.findings.exclusions += exclusions
         self.adjustments += exclusions
+
+    def _hold_out_named_episodes(self, split: HeldOutSplit, copy_keys: EpisodeKeys) -> list[str]:
+        """Return the exclusions. Raises MismatchError if named episodes can be among the others, unrecognized."""
+        listing, is_training_batch = self.logs.listing, self._scope == BatchScope.TRAINING
+        named_indices, unmatched = self.logs.find_named_episodes(self.logs.options.held_out)
+        sampled_patterns = listing.sampled_patterns if listing.is_listed else named_indices.keys()
+        is_named, untraceable_patterns = split.hold_out_named_episodes(
+            named_indices, copy_keys, None if is_training_batch else sampled_patterns
+        )
+        self.is_held_out |= is_named
+        if not is_training_batch and (patterns := sorted(set(untraceable_patterns) - listing.sampled_patterns)):
+            raise MismatchError(
+                f"`held_out` has {format_names(patterns)}, which names no episode of {listing} any more. The site has "
+                "read only a sample of those episodes, so it would train on the others if they were renamed. Set "
+                "`held_out` under [logs] to their new path, or remove the pattern if they were deleted, and run "
+                "`coframe site apply`"
+            )
+        if unmatched and self._scope == BatchScope.EVALUATION:
+            return [f"`held_out` has {format_names(unmatched)}, which names no episode of the sample"]
+        return []
 
     def estimate_transition_count(self) -> int:
         """Return the training transitions of all logs. It is exact if the batch is complete."""

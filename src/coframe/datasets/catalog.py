@@ -5,6 +5,7 @@ import os
 import time
 import zlib
 from collections.abc import Iterator, Sequence
+from copy import copy
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple
@@ -130,6 +131,16 @@ class Catalog:
     def list_again(self) -> None:
         """Complete a pass over each source. Until then, the previous pass stays in use."""
         self._list_sources(self._catalogs, math.inf)
+
+    def copy_for_rescan(self) -> "Catalog":
+        """Return a catalog whose next pass does not change this one, unless this one still awaits its first pass."""
+        if not self.is_complete:
+            return self
+        catalog = copy(self)
+        catalog._catalogs = [copy(item) for item in self._catalogs]
+        for item in catalog._catalogs:
+            item.pending_pages = item._load_pages("pending")
+        return catalog
 
     @property
     def is_complete(self) -> bool:

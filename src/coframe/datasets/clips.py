@@ -7,6 +7,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from itertools import islice
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -51,12 +52,22 @@ class Clip(NamedTuple):
         return stem.compute_frame_features(list(self.frames), self.states), stem.compute_action_features(self.actions)
 
 
+class ClipOrigin(NamedTuple):
+    """The files that a clip was read from."""
+
+    path: Path  # Of the recording.
+    files: tuple[Path, ...]
+    files_version: bytes
+    metadata_version: bytes | None
+
+
 class ClipFeatures(NamedTuple):
     frame_ids: NDArray[np.uint64]  # A transition has the id of its first frame.
     frame_features: Int16Array  # [frame, feature]
     action_features: Int16Array  # [frame, action feature]
     windows: NDArray[np.intp]
     thumbnails: NDArray[np.int8] | None = None  # [frame, camera, cell], if there are several cameras
+    origin: ClipOrigin | None = None
 
     @classmethod
     def from_clip(cls, clip: Clip, stem: Stem) -> "ClipFeatures":

@@ -1,19 +1,19 @@
 """The stem's features of clips, computed once and then read from a cache on disk."""
 
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from functools import lru_cache
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.datasets.clips import ClipFeatures, ClipKey, ClipReader
+from coframe.datasets.clips import ClipFeatures, ClipKey, ClipOrigin, ClipReader
 from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.reader import MetadataReader, require_store
-from coframe.datasets.store import parse_source
+from coframe.datasets.store import StorePath, parse_source
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 
@@ -25,10 +25,21 @@ class _CachedClip(NamedTuple):
     features: ClipFeatures
     episode_version: bytes
     action_keys: dict[str, tuple[str, ...]]  # By format family.
-    path: Path  # Of the recording.
-    files: Sequence[Path]
-    files_version: bytes
-    metadata_version: bytes | None
+
+
+def create_origin_check() -> Callable[[ClipOrigin], bool]:
+    """Return a function that tells whether a clip's files are unchanged. It examines each origin once."""
+
+    @lru_cache(None)
+    def is_unchanged(origin: ClipOrigin) -> bool:
+        # Another thread's failed request must not invalidate the result for local files.
+        with require_store() if isinstance(origin.path, StorePath) else nullcontext():
+            if origin.metadata_version is not None and origin.metadata_version != get_metadata_version(origin.path):
+                return False
+            return describe_files(origin.files) == origin.files_version
+
+    get_metadata_version = lru_cache(None)(describe_metadata)
+    return is_unchanged
 
 
 class FeatureReader:
@@ -51,15 +62,17 @@ class FeatureReader:
         return all(expected.get(family, keys) == keys for family, keys in clip.action_keys.items())
 
     def read_features(self, clip_index: int, on_frame: Callable[[], object] | None = None) -> ClipFeatures:
-        def compute_clip() -> _CachedClip:
-            files_version = describe_files(files := episode.source.reader.list_files(episode.location))
-            clip = self.reader.read_clip(clip_index, on_frame)
-            self._check_episode(table)  # The files can change during the read.
-            features, action_keys = ClipFeatures.from_clip(clip, self._stem), self.reader.logs.selection.action_keys
-            path = parse_source(episode.path).absolute()
-            reader = episode.source.reader
+        def create_origin(files_version: bytes | None = None) -> ClipOrigin:
+            files = tuple((reader := episode.source.reader).list_files(episode.location))
             metadata_version = reader.metadata_version if isinstance(reader, MetadataReader) else None
-            return _CachedClip(features, version, action_keys, path, files, files_version, metadata_version)
+            path = parse_source(episode.path).absolute()
+            return ClipOrigin(path, files, files_version or describe_files(files), metadata_version)
+
+        def compute_clip() -> _CachedClip:
+            origin, clip = create_origin(), self.reader.read_clip(clip_index, on_frame)
+            self._check_episode(table)  # The files can change during the read.
+            features = ClipFeatures.from_clip(clip, self._stem)._replace(origin=origin)
+            return _CachedClip(features, version, self.reader.logs.selection.action_keys)
 
         def is_current(clip: _CachedClip) -> bool:
             return clip.episode_version == version and self._has_action_keys(clip)
@@ -71,7 +84,9 @@ class FeatureReader:
         version = derive_key(content_version, episode.frame_count, episode.frame_period_s, episode.source[1:])
         if self._cache is None:
             return compute_clip().features
-        return self._cache.load_or_compute(key, b"", compute_clip, is_current).features
+        features = self._cache.load_or_compute(key, b"", compute_clip, is_current).features
+        # Since the clip was cached, its source can have moved, and its metadata can have gained other episodes.
+        return features._replace(origin=create_origin(features.origin.files_version if features.origin else None))
 
     def _list_keys(self) -> list[bytes]:
         return self._cache.list_keys(self._key_prefix, KEY_SIZE + _CLIP_KEY.size) if self._cache else []
@@ -86,14 +101,11 @@ class FeatureReader:
         """Yield the cached clips of any batch whose files are unchanged, newest first. They need no index."""
 
         def is_current(clip: _CachedClip) -> bool:
-            if not (any(map(clip.path.is_relative_to, sources)) and self._has_action_keys(clip)):
+            if (origin := clip.features.origin) is None or not any(map(origin.path.is_relative_to, sources)):
                 return False
-            with require_store():
-                if clip.metadata_version is not None and clip.metadata_version != get_metadata_version(clip.path):
-                    return False
-                return describe_files(clip.files) == clip.files_version
+            return self._has_action_keys(clip) and is_unchanged(origin)
 
-        get_metadata_version = lru_cache(None)(describe_metadata)
+        is_unchanged = create_origin_check()
         sources, stale_count = [source.absolute() for source in self.reader.logs.listing.sources], 0
         for key in reversed(self._list_keys()):
             if self._cache and (clip := self._cache.load_value(key, b"")) and is_current(clip):

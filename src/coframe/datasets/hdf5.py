@@ -293,6 +293,12 @@ def count_episodes(path: Path) -> int:
         return max(1, len(_find_groups(path, file)[2]))
 
 
+def list_episode_names(path: Path) -> list[str]:
+    """Return the names in the order to which an `EpisodeSubset` refers."""
+    with attribute_errors(path), open_file(path) as file:
+        return sorted(_find_groups(path, file)[2], key=build_sort_key)
+
+
 def index_recording(
     paths: Sequence[Path], options: LogOptions, allow_any_camera: bool, subset: EpisodeSubset | None = None
 ) -> Recording:

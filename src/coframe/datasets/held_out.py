@@ -1,6 +1,7 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
-from collections.abc import Callable, Sequence
+import os
+from collections.abc import Callable, Mapping, Sequence, Set
 from enum import Enum, auto
 from functools import partial
 from pathlib import Path
@@ -22,6 +23,7 @@ from coframe.datasets.bag_anchors import (
 )
 from coframe.datasets.episode_keys import (
     CONTENT_KEYS_TYPE,
+    NO_KEYS,
     EpisodeKeys,
     KeyCache,
     combine_keys,
@@ -32,6 +34,7 @@ from coframe.datasets.episode_keys import (
 )
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
 from coframe.datasets.reader import LogError, is_transient_error, require_store
+from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_FILE_MODE, lock_file, write_file_atomically
 
@@ -41,6 +44,7 @@ EPISODES_PER_HELD_OUT = 10
 _KEY_VERSION = 2
 _MAX_ENCODING_COUNT = 3  # More episodes with an equal key and different frames share an idle start or a script.
 _ACTION_KEY_COUNT = 3  # Of an episode's last actions, of its first ones, and of those in float16.
+_SAMPLED_PATTERN_KEY = 0  # In a row of `named`: the pattern names further episodes, whose keys are not stored.
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
 
@@ -70,6 +74,7 @@ class _StoredKeys(NamedTuple):
     short_episodes: EpisodeKeys = np.empty((0, 2), np.uint64)  # See `compute_content_keys`.
     ambiguous: EpisodeKeys = np.empty(0, np.uint64)  # The content keys of the episodes that are on neither side.
     is_hashed: bool = False  # The site has trained on episodes that are not stored, so a hash decides each new side.
+    named: EpisodeKeys = np.empty((0, 2), np.uint64)  # The hash of a pattern of `held_out`, and a key of its episodes.
 
 
 class _Copies(NamedTuple):
@@ -120,17 +125,9 @@ def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
             return merged_keys
 
 
-def add_copies(
-    is_named: NDArray[np.bool_], copy_keys: EpisodeKeys, named_keys: EpisodeKeys
-) -> tuple[NDArray[np.bool_], EpisodeKeys]:
-    """Return `is_named` with the copies of those episodes, but not the other runs of their scripts, and their keys.
-
-    `named_keys` are the keys that this function returned for another batch, whose episodes' copies count too.
-    """
-    key_rows = np.stack([copy_keys[0], *(_replace_scripted_keys(keys, copy_keys[0]) for keys in copy_keys[1:])])
-    groups = _merge_groups(list(key_rows))
-    is_copy = np.isin(groups, groups[is_named | np.isin(key_rows, named_keys).any(axis=0)])
-    return is_copy, np.unique(key_rows[:, is_copy])
+def _hash_pattern(pattern: str) -> np.uint64:
+    digest = derive_bytes("held-out pattern", os.fsencode(pattern.rstrip("/")), length=8)
+    return np.uint64(int.from_bytes(digest, "little"))
 
 
 def _collect_anchors(
@@ -357,12 +354,46 @@ class HeldOutSplit:
                 "ambiguous": np.union1d(stored.ambiguous, content["prefix"][is_ambiguous]),
                 "contents": contents,
                 "is_hashed": np.array([is_hashed]),
+                "named": stored.named,
             }
             if not is_legacy or scope == BatchScope.ALL:  # Other batches still need the rules for release 0.3.0.
                 sides["key_version"] = np.array([_KEY_VERSION])
             check_requests()
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
             return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
+
+    def hold_out_named_episodes(
+        self, named_indices: Mapping[str, Sequence[int]], copy_keys: EpisodeKeys, sampled_patterns: Set[str] | None
+    ) -> tuple[NDArray[np.bool_], list[str]]:
+        """Return which episodes the patterns name or have named, with their copies but not other runs of their scripts.
+
+        `named_indices` has the episodes of each pattern of `held_out`, and `sampled_patterns` name further ones. The
+        keys are stored for as long as their pattern is set, unless `sampled_patterns` is None. Also return the
+        patterns that name no episode now, and have named episodes whose keys are not stored.
+        """
+        key_rows = np.stack([copy_keys[0], *(_replace_scripted_keys(keys, copy_keys[0]) for keys in copy_keys[1:])])
+        groups = _merge_groups(list(key_rows)) if named_indices else NO_KEYS
+        is_named, untraceable_patterns = np.zeros(copy_keys.shape[1], bool), []
+        with lock_file(self._path.with_suffix(".lock")):
+            rows = [(stored := self._load_keys().named)[:0]]
+            for pattern, indices in named_indices.items():
+                keys = stored[stored[:, 0] == (pattern_hash := _hash_pattern(pattern)), 1]
+                is_known = np.asarray(np.isin(key_rows, keys).any(axis=0))
+                is_known[list(indices)] = True
+                is_named |= (is_copy := np.isin(groups, groups[is_known]))
+                if indices:
+                    keys = keys[keys != _SAMPLED_PATTERN_KEY]
+                    if sampled_patterns and pattern in sampled_patterns:
+                        keys = np.append(keys, np.uint64(_SAMPLED_PATTERN_KEY))
+                elif _SAMPLED_PATTERN_KEY in keys:
+                    untraceable_patterns.append(pattern)
+                keys = np.union1d(keys, key_rows[:, is_copy])
+                rows.append(np.stack([np.full_like(keys, pattern_hash), keys], 1))
+            named = np.unique(np.vstack(rows), axis=0)
+            if sampled_patterns is not None and self._path.exists() and not np.array_equal(named, stored):
+                sides = safetensors.numpy.load(self._path.read_bytes()) | {"named": named}
+                write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
+        return is_named, untraceable_patterns
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""
@@ -416,6 +447,7 @@ class HeldOutSplit:
                 anchors=sides.get("bag_anchors", keys.anchors),
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
                 ambiguous=sides.get("ambiguous", keys.ambiguous),
+                named=sides.get("named", keys.named),
                 is_hashed=bool(np.any(sides.get("is_hashed", False))),
             )
         except (safetensors.SafetensorError, KeyError) as error:

@@ -53,6 +53,14 @@ _FRAME_RATE_TOLERANCE = 1.1
 _MAX_AMBIGUOUS_SHARE = 1 / 3  # Of the logs' bytes.
 
 
+class NoEpisodeError(LogError):
+    """No episode of a listing is usable, so a larger batch or a newer listing may have one."""
+
+    def __init__(self, message: str, has_missing_episodes: bool = False) -> None:
+        super().__init__(message)
+        self.has_missing_episodes = has_missing_episodes
+
+
 def _index_usable_camera(
     index_files: Callable[..., Recording], paths: Sequence[Path], options: LogOptions, allow_any_camera: bool
 ) -> Recording:
@@ -370,11 +378,12 @@ class _IndexBuilder:
             causes = [f"; a file that may hold it is unreadable: {cause}" for cause in file_problems[:1]]
             raise LogError("".join([message, ", ".join(self._first_names), *causes]))
         if not self._groups:
+            message = f"{path} has no logs, expected {EXPECTED_LOGS}"
             if ambiguous := [line for group in findings.left_out for line in group.format_lines()]:
-                raise LogError(f"{path} has no usable episode: {'; '.join([*findings.unreadable[:1], *ambiguous])}")
-            for cause in chain(findings.unreadable, findings.missing, reversed(findings.notes)):
-                raise LogError(f"{path} has no readable episode: {cause}")
-            raise LogError(f"{path} has no logs, expected {EXPECTED_LOGS}")
+                message = f"{path} has no usable episode: {'; '.join([*findings.unreadable[:1], *ambiguous])}"
+            elif cause := next(chain(findings.unreadable, findings.missing, reversed(findings.notes)), None):
+                message = f"{path} has no readable episode: {cause}"
+            raise NoEpisodeError(message, len(findings.missing) > len(findings.unreadable))
 
     def _describe_unmatched_scale(self, reference: Recording) -> str | None:
         """An option that applies to no column is a typing error."""

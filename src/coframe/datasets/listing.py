@@ -2,8 +2,7 @@
 
 import fnmatch
 import math
-import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -22,6 +21,7 @@ from coframe.datasets.discovery import (
     inspect_file,
 )
 from coframe.datasets.disk_cache import DiskCache, load_or_read
+from coframe.datasets.named_entries import NamedEntries, find_named_entries, find_named_indices
 from coframe.datasets.naming import build_sort_key
 from coframe.datasets.options import LogOptions, SamplingWeights
 from coframe.datasets.progress import ProgressLog
@@ -32,7 +32,7 @@ from coframe.datasets.workers import Workers
 BATCH_EPISODE_COUNT = 1024
 _BATCH_SIZE = 8e9  # In bytes of files. The cost of indexing a bag grows with its size.
 _MIN_BATCH_SHARE = 1 / 16  # Of BATCH_EPISODE_COUNT, however large the files are.
-_NAMED_SHARE = 1 / 4  # Of a batch: what is added for the recordings that `held_out` names.
+_NAMED_SHARE = 1 / 4  # Of a batch: what is added for the episodes that `held_out` names.
 _RUN_LENGTH = 16  # Consecutive episodes of a data set share their files.
 
 
@@ -43,6 +43,7 @@ class Listing:
     findings: Findings
     has_all_listed: bool  # It has every episode of the catalog. Otherwise it is a random sample.
     is_listed: bool  # The catalog has every recording of the sources.
+    sampled_patterns: frozenset[str] = frozenset()  # Those of `held_out` that name more episodes than were drawn.
 
     @property
     def is_complete(self) -> bool:
@@ -66,8 +67,10 @@ def _draw_subset(episode_count: int, drawn_count: int, generator: np.random.Gene
     if drawn_count >= episode_count:
         return None
     run_length = min(drawn_count, _RUN_LENGTH)
-    runs = generator.choice(episode_count // run_length, drawn_count // run_length, replace=False)
-    indices = (runs[:, None] * run_length + np.arange(run_length)).ravel() + generator.integers(episode_count)
+    run_count = -(-episode_count // run_length)  # The last run can be shorter, so one more is drawn.
+    runs = generator.choice(run_count, min(run_count, -(-drawn_count // run_length) + 1), replace=False)
+    indices = (runs[:, None] * run_length + np.arange(run_length)).ravel()
+    indices = indices[indices < episode_count][:drawn_count] + generator.integers(episode_count)
     return EpisodeSubset(episode_count, frozenset((indices % episode_count).tolist()))
 
 
@@ -75,13 +78,19 @@ def _sort_entries(names: Sequence[str], indices: Sequence[int]) -> list[int]:
     return sorted(indices, key=lambda index: [*map(build_sort_key, names[index].split("/"))])
 
 
-def _find_named_entries(source: Path, page: Page, patterns: Sequence[str | int]) -> NDArray[np.bool_]:
-    """Return the entries whose paths show that they can have an episode of `patterns`."""
-    if not patterns or not len(page.entries):
-        return np.zeros(len(page.entries), bool)
-    expressions = (fnmatch.translate(str(item).strip("/")).removesuffix(r"\Z") for item in patterns)
-    expression, prefix = re.compile(rf"(^|/)({'|'.join(expressions)})($|[./])"), f"{source.absolute()}/"
-    return np.array([bool(expression.search(prefix + name)) for name in page.decode_names()])
+def _sort_recordings(recordings: Iterable[FoundRecording]) -> list[FoundRecording]:
+    return sorted(recordings, key=lambda found: [*map(build_sort_key, found.paths[0].parts)])
+
+
+def _add_recordings(recordings: Sequence[FoundRecording], added: Sequence[FoundRecording]) -> list[FoundRecording]:
+    """Return the union of the episodes. A recording that only `added` has gets the probability 1."""
+    merged = {found.paths[0]: found for found in recordings}
+    for found in added:
+        known = merged.get(found.paths[0], found._replace(probability=1.0))
+        first, second = known.subset, found.subset
+        subset = first and second and first._replace(remainders=first.remainders | second.remainders)
+        merged[found.paths[0]] = known._replace(subset=subset)
+    return _sort_recordings(merged.values())
 
 
 class _Sampler:
@@ -146,6 +155,81 @@ class _Sampler:
         return thinned
 
 
+class _NamedSampler(_Sampler):
+    """Draws the episodes that `held_out` names: all of a pattern, or about `max_count` of them."""
+
+    def __init__(
+        self,
+        options: LogOptions,
+        cache: DiskCache | None,
+        generator: np.random.Generator,
+        pages: Sequence[tuple[Path, Page]],
+        max_count: float,
+    ) -> None:
+        super().__init__(options, cache, generator)
+        self._pages, self._patterns = pages, list(dict.fromkeys(map(str, options.held_out)))
+        self._max_count = max(max_count / len(self._patterns), min(max_count, _RUN_LENGTH))
+        self._episode_names: dict[Path, list[str]] = {}
+        self.sampled_patterns: set[str] = set()
+
+    def _draw_entries(self, indices_by_page: Mapping[int, Sequence[int]]) -> tuple[list[FoundRecording], bool]:
+        """Also return whether the result is a sample."""
+        items = [(*self._pages[page_index], indices) for page_index, indices in indices_by_page.items()]
+        episode_count = sum(int(page.entries["episode_count"][indices].sum()) for _, page, indices in items)
+        recordings = list[FoundRecording]()
+        for source, page, indices in items:
+            probabilities = np.zeros(len(page.entries))
+            probabilities[indices] = min(1, self._max_count / max(episode_count, 1))
+            recordings += self.draw_page(source, page, probabilities)
+        return recordings, episode_count > self._max_count
+
+    def _list_episode_names(self, path: Path) -> list[str]:
+        if path not in self._episode_names:
+            self._episode_names[path] = []
+            with suppress(LogError):  # Indexing the file reports it.
+                list_names = partial(import_reader("hdf5", path).list_episode_names, path)
+                self._episode_names[path] = load_or_read(self._cache, path, [path], list_names, "episode names")
+        return self._episode_names[path]
+
+    def _draw_contained_episodes(
+        self, pattern: str, entries: NamedEntries, drawn: Sequence[FoundRecording]
+    ) -> list[FoundRecording]:
+        """A name without a recording is looked up in all data sets, and in the HDF5 files of `drawn`."""
+        recording, _, name = pattern.rstrip("/").rpartition("/")
+        episodes, files = list[tuple[str, Path, int, int]](), dict[int, Sequence[int]]()
+        for page_index, (source, page) in enumerate(self._pages):
+            is_data_set = page.entries["is_data_set"]
+            indices = entries.containers.get(page_index, []) if recording else np.flatnonzero(is_data_set).tolist()
+            files[page_index] = [index for index in indices if not is_data_set[index]]
+            names = page.decode_names() if indices else []
+            for index in (index for index in indices if is_data_set[index]):
+                count, path = int(page.entries["episode_count"][index]), source / names[index]
+                episodes += [("lerobot", path, count, position) for position in find_named_indices(name, count)]
+        drawn, is_sample = self._draw_entries(files) if recording else (drawn, False)
+        for path in (found.paths[0] for found in drawn if found.module_name == "hdf5"):
+            matches = {name, *fnmatch.filter(names := self._list_episode_names(path), name)}
+            episodes += [("hdf5", path, len(names), index) for index, item in enumerate(names) if item in matches]
+        if len(episodes) > self._max_count or (is_sample and episodes):
+            self.sampled_patterns.add(pattern)
+        chosen = (episodes[index] for index in self._generator.permutation(len(episodes))[: math.ceil(self._max_count)])
+        return [
+            FoundRecording(module_name, (path,), EpisodeSubset(count, frozenset([index])))
+            for module_name, path, count, index in chosen
+        ]
+
+    def draw_episodes(self, drawn: Sequence[FoundRecording]) -> list[FoundRecording]:
+        """`drawn` has the other recordings of the batch."""
+        recordings = list[FoundRecording]()
+        for pattern, entries in find_named_entries(self._pages, self._patterns).items():
+            whole, is_sample = self._draw_entries(entries.whole)
+            thinned = self.thin_files(whole, self._max_count)
+            if is_sample or thinned is not None:
+                self.sampled_patterns.add(pattern)
+            recordings += whole if thinned is None else thinned
+            recordings += self._draw_contained_episodes(pattern, entries, drawn)
+        return recordings
+
+
 def draw_listing(
     catalog: Catalog,
     options: LogOptions,
@@ -159,7 +243,7 @@ def draw_listing(
 ) -> Listing:
     """Return about `scale` * BATCH_EPISODE_COUNT random episodes, or all if the logs have no more.
 
-    With `finds_held_out`, the recordings that the option `held_out` names are more probable.
+    With `finds_held_out`, the episodes that the option `held_out` names are added, or a sample of them.
     Half of the draw is uniform, so that no weight leaves a batch too few episodes. `EpisodeBatch` corrects for that.
     """
 
@@ -182,21 +266,20 @@ def draw_listing(
         else:
             newest_time_s = float(max(page.entries["time_s"].max(initial=0) for _, page in pages))
             total_weight = sum(compute_weights(*item) @ item[1].entries["episode_count"] for item in pages)
-            is_named = [_find_named_entries(*item, options.held_out if finds_held_out else ()) for item in pages]
-            named_count = sum(
-                page.entries["episode_count"][mask].sum() for (_, page), mask in zip(pages, is_named, strict=True)
-            )
             progress = ProgressLog("drawing recordings", total=len(pages))
             for page_index, (source, page) in enumerate(pages):
                 shares = (compute_weights(source, page) / total_weight + 1 / episode_count) / 2
-                if named_count:
-                    shares[is_named[page_index]] += _NAMED_SHARE / named_count
                 recordings += sampler.draw_page(source, page, (drawn_count * shares).clip(max=1))
                 progress.report_count(page_index + 1)
-        recordings.sort(key=lambda found: [*map(build_sort_key, found.paths[0].parts)])
+        recordings = _sort_recordings(recordings)
         if has_all:
             recordings = join_split_bags(recordings, options.maximum_gap_ms * 10**6, workers or Workers(), cache)
         thinned = None if math.isinf(scale) else sampler.thin_files(recordings, scale * BATCH_EPISODE_COUNT)
-    if thinned is not None:
-        recordings, has_all = thinned, False
-    return Listing(catalog.sources, recordings, sampler.findings, has_all, is_listed)
+        drawn, sampled_patterns = recordings, frozenset[str]()
+        if thinned is not None:
+            recordings, has_all = thinned, False
+        if finds_held_out and options.held_out and not has_all:
+            named_sampler = _NamedSampler(options, cache, generator, pages, _NAMED_SHARE * drawn_count)
+            recordings = _add_recordings(recordings, named_sampler.draw_episodes(drawn))
+            sampled_patterns = frozenset(named_sampler.sampled_patterns)
+    return Listing(catalog.sources, recordings, sampler.findings, has_all, is_listed, sampled_patterns)

@@ -15,6 +15,7 @@ from coframe.datasets.discovery import Findings
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.listing import Listing
+from coframe.datasets.named_entries import resolve_links
 from coframe.datasets.naming import find_counterparts
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import Columns, Frame, LogError, Values, Vectors, require_store
@@ -148,22 +149,27 @@ class Logs:
     def _vector_format(self) -> _VectorFormat:
         return _VectorFormat(self.actions.names, self.states.names, self.options)
 
-    def find_named_episodes(self, patterns: Sequence[str | int]) -> tuple[NDArray[np.bool_], list[str]]:
-        """Return which episodes `patterns` name, and the patterns that name none.
+    def find_named_episodes(self, patterns: Sequence[str | int]) -> tuple[dict[str, list[int]], list[str]]:
+        """Return the indices of the episodes that each of `patterns` names, and the patterns that name none.
 
-        A pattern matches an episode's name, RECORDING/NAME, or the path of the recording or of a directory above it.
+        A pattern matches an episode's name, RECORDING/NAME, or the path of the recording or of a directory above it,
+        as listed or without symbolic links.
         """
-        is_named, unmatched = np.zeros(self.episode_count, bool), set(map(str, patterns))
+        indices = {str(pattern): list[int]() for pattern in patterns}
         for index, episode in enumerate(self.episodes if patterns else ()):
-            path = parse_source(episode.path)
-            source = self.listing.find_source(path)
-            recording = Path(source.absolute().name if path == source else path.relative_to(source))
-            names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # The second is that of a whole bag.
-            paths = [recording, *recording.parents[:-1], *(recording / name for name in names)]
-            names |= {str(root / path) for path in paths for root in (Path(), source.absolute())}
-            matches = {item for item in map(str, patterns) if any(is_match(name, item.rstrip("/")) for name in names)}
-            is_named[index], unmatched = bool(matches), unmatched - matches
-        return is_named, sorted(unmatched)
+            source = self.listing.find_source(listed_path := parse_source(episode.path))
+            episode_names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # Also that of a whole bag.
+            names = set(episode_names)
+            for path in (
+                path for path in {listed_path, resolve_links(source, listed_path)} if path.is_relative_to(source)
+            ):
+                recording = Path(source.absolute().name if path == source else path.relative_to(source))
+                paths = [recording, *recording.parents[:-1], *(recording / name for name in episode_names)]
+                names |= {str(root / item) for item in paths for root in (Path(), source.absolute())}
+            for pattern, named_indices in indices.items():
+                if any(is_match(name, pattern.rstrip("/")) for name in names):
+                    named_indices.append(index)
+        return indices, sorted(pattern for pattern, named_indices in indices.items() if not named_indices)
 
     def read_vectors(self, episode: IndexedEpisode, frames: range) -> Vectors:
         """Return finite values, scaled, in the order of `actions.names` and `states.names`."""

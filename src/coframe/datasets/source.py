@@ -18,7 +18,7 @@ from coframe.datasets.batch import BatchSettings, EpisodeBatch
 from coframe.datasets.clips import ClipFeatures, ClipKey, join_windows
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.episode_units import UnitAmbiguityFile
-from coframe.datasets.features import FeatureReader
+from coframe.datasets.features import FeatureReader, create_origin_check
 from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.datasets.logs import Logs
 from coframe.datasets.matching import MismatchError
@@ -26,6 +26,7 @@ from coframe.datasets.naming import is_camera_named
 from coframe.datasets.options import SamplingWeights, split_names
 from coframe.datasets.progress import use_checkpoint
 from coframe.datasets.reader import LogError, StoreUnavailableError, require_store
+from coframe.datasets.store import StorePath
 from coframe.datasets.transition_buffer import TransitionBuffer
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
@@ -69,12 +70,13 @@ class LogSource:
         thread_count: int = 1,
         weights: SamplingWeights | None = None,
         index_batch: Callable[[bool], Logs] | None = None,
+        on_batch_match: Callable[[], None] = lambda: None,
         ambiguity_file: UnitAmbiguityFile | None = None,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out.
 
         If `logs` is a sample, it has the episodes for evaluations, and each refill calls `index_batch` for another.
-        Its argument is whether this source has checked no such batch yet.
+        Its argument is whether this source has checked no such batch yet. `on_batch_match` follows each that matches.
         """
         weights = weights or SamplingWeights()
         self._settings = BatchSettings(stem, feature_cache, split, weights, thread_count, ambiguity_file)
@@ -82,7 +84,9 @@ class LogSource:
         self.logs, self.adjustments = self.batch.logs, self.batch.adjustments
         self.transition_count = self.batch.estimate_transition_count()  # If none is dropped, unreadable or repeated.
         self._index_batch = None if logs.listing.is_complete else index_batch
-        self._latest_batch = self.batch
+        self._latest_batch, self._on_batch_match = self.batch, on_batch_match
+        self.is_waiting_for_store = False
+        self._unfinished_refill_count = 0  # The transitions of a refill that has started and not ended.
         self.refill_problem: str | None = None  # Why no new transitions, or only those of `batch`, are loaded.
         self._initial_ambiguity = self._load_ambiguity()
         self._later_ambiguity: str | None = None  # It applies to the buffer, so this source gives no more samples.
@@ -163,6 +167,7 @@ class LogSource:
         with self._lock, self._buffer_lock:
             transitions = self._buffer.sample_transitions(count, generator)
             if self._index_batch or len(self._buffer.clips) < self.batch.training.reader.clip_count:
+                self._unfinished_refill_count = count
                 self._start_refill(partial(self._refill_buffer, count, generator))
         return transitions
 
@@ -213,6 +218,27 @@ class LogSource:
         if other._held_out_sample is not None and self.held_out_episode_count:
             self.sample_held_out(*other._held_out_sample[0])
 
+    def resume_refill_of(self, other: "LogSource", seed: bytes) -> None:
+        """Repeat the unfinished refill of the source that this one replaces, so that no rescan costs a refill."""
+        with self._lock:
+            if self._index_batch and (count := other._unfinished_refill_count):
+                self._unfinished_refill_count = count
+                self._start_refill(partial(self._refill_buffer, count, create_generator(seed)))
+
+    def iterate_changed_clips(self, uses_store: bool) -> Iterator[ClipKey]:
+        """Yield the buffered clips whose files were changed or deleted. Without `uses_store`, only local ones."""
+        with self._buffer_lock:
+            origins = [(key, clip.origin) for key, clip in self._buffer.clips.items() if clip.origin]
+        is_unchanged = create_origin_check()
+        for key, origin in origins:
+            if (uses_store or not isinstance(origin.path, StorePath)) and not is_unchanged(origin):
+                yield key
+
+    def remove_changed_local_clips(self) -> None:
+        for key in self.iterate_changed_clips(uses_store=False):
+            with self._buffer_lock:
+                self._buffer.remove_clip(key)
+
     def sample_clips(self, max_window_count: int, seed: bytes) -> ClipSample:
         """Return random clips with windows of `HORIZON` steps: of the held-out episodes, or else of all."""
         features = self.batch.create_reader(HORIZON, is_held_out=self.held_out_episode_count > 0)
@@ -253,11 +279,12 @@ class LogSource:
                         return load_clips(self._gate.wait_until_released)
                 except StoreUnavailableError as error:
                     delay_s = _STORE_RETRY_POLICY.compute_delay(failure_count := failure_count + 1)
-                    self.refill_problem = f"the refill waits for the store: {error}"
+                    self.refill_problem, self.is_waiting_for_store = f"the refill waits for the store: {error}", True
                     _logger.warning("the refill waits for the store", cause=str(error), delay_s=delay_s)
                     self._stop_event.wait(delay_s)
                 except (CoframeError, OSError) as error:
                     if not self._gate.is_closed:
+                        self.refill_problem = f"the next sample is not prepared: {error}"
                         _logger.warning("the next sample is not prepared", cause=str(error))
                     return None
             return None
@@ -275,7 +302,7 @@ class LogSource:
         self.wait_for_refill()
         self._gate.reopen()
         self._stop_event.clear()
-        self._thread = None
+        self._thread, self.is_waiting_for_store = None, False
         atexit.unregister(self.close)
 
     def _fill_buffer(self, transition_count: int, generator: np.random.Generator, on_frame: _Callback = None) -> None:
@@ -295,6 +322,8 @@ class LogSource:
 
     def _refill_buffer(self, transition_count: int, generator: np.random.Generator, on_frame: _Callback) -> None:
         self._add_clips(self._draw_clips(self._open_batch() or self.batch, generator, on_frame), transition_count, None)
+        if not self._gate.is_closed:
+            self._unfinished_refill_count = 0
 
     def _load_ambiguity(self) -> str | None:
         with require_store():
@@ -323,6 +352,7 @@ class LogSource:
             self._needs_first_batch, self._has_failed_batch = False, self._has_failed_batch or not is_first
             return self._open_batch() if is_first else None
         self._needs_first_batch = False
+        self._on_batch_match()
         return self._latest_batch
 
     def _draw_clips(self, batch: EpisodeBatch | None, generator: np.random.Generator, on_frame: _Callback) -> _Clips:
@@ -361,6 +391,7 @@ class LogSource:
             for key, clip in clips:
                 with self._buffer_lock:
                     self._buffer.add_clip(key, clip)
+                self.is_waiting_for_store = False
                 if self._index_batch is not None or self.logs.listing.is_complete:
                     self.refill_problem = None
                 max_read_count -= len(clip.windows)

@@ -18,7 +18,7 @@ def _select_transitions(clip: ClipFeatures, rows: list[int]) -> ClipFeatures:
     frames, windows = np.unique(clip.windows[rows], return_inverse=True)
     features = clip.frame_features[frames], clip.action_features[frames]
     thumbnails = None if clip.thumbnails is None else clip.thumbnails[frames]
-    return ClipFeatures(clip.frame_ids[frames], *features, windows.reshape(-1, 2), thumbnails)
+    return ClipFeatures(clip.frame_ids[frames], *features, windows.reshape(-1, 2), thumbnails, clip.origin)
 
 
 def _get_size(clip: ClipFeatures) -> int:
@@ -53,10 +53,13 @@ class TransitionBuffer:
             oldest_key, oldest = next(iter(self.clips.items()))
             if len(self) - len(oldest.windows) < self.min_count:
                 break
-            del self.clips[oldest_key]
+            self.remove_clip(oldest_key)
+
+    def remove_clip(self, key: ClipKey) -> None:
+        if (clip := self.clips.pop(key, None)) is not None:
             self.duplicate_keys.clear()
-            self._hashes.difference_update(_hash_transitions(oldest))
-            self.size -= _get_size(oldest)
+            self._hashes.difference_update(_hash_transitions(clip))
+            self.size -= _get_size(clip)
 
     def get_thumbnails(self) -> NDArray[np.int8] | None:
         """Return those of each transition's first frame, or None if there is one camera or no transition."""

@@ -10,7 +10,8 @@ from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.datasets import LogError, LogOptions, Logs, LogSource, MismatchError, open_logs
 from coframe.datasets.catalog import Catalog
 from coframe.datasets.disk_cache import DiskCache, derive_key
-from coframe.datasets.held_out import HeldOutSplit
+from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
+from coframe.datasets.index import NoEpisodeError
 from coframe.datasets.listing import Listing, draw_listing
 from coframe.datasets.naming import find_counterparts, format_names
 from coframe.datasets.reader import StoreUnavailableError
@@ -29,6 +30,10 @@ UNIT_AMBIGUITY_FILE_NAME = ".coframe-unit-ambiguity.json"
 MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
 LISTING_TIMEOUT_S = 5.0  # The daemon lists the rest in the background.
 MIN_SAMPLED_FRAME_COUNT = 512_000  # Four times the default of min_transition_count.
+# A hash holds out none of 64 episodes for one listing in 850, and all of 8 for one batch in 10 ** 8.
+MIN_EVALUATION_EPISODE_COUNT, MIN_TRAINING_EPISODE_COUNT = 64, MIN_EPISODE_COUNT
+_MAX_GROWTH_FACTOR, _MIN_GROWTH_FACTOR = 4.0, 1.5
+_MAX_UNREADABLE_SCALE = 16  # A wrong option makes every file unreadable, and must be reported without opening all.
 
 logger = structlog.get_logger()
 
@@ -58,16 +63,24 @@ def _index_listing(listing: Listing, settings: SiteSettings, manifest: Manifest,
     )
 
 
+def _derive_unmatched_batch_key(settings: SiteSettings) -> bytes:
+    return derive_key("unmatched batch", settings.sources)
+
+
 def index_training_batch(
     catalog: Catalog, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache, seed: bytes, is_first: bool
 ) -> Logs:
-    """A source's first batch is the latest one of the previous source, so no restart or rescan forgets a mismatch."""
-    key, version = derive_key("latest batch", settings.sources), derive_key(settings.logs)
+    """A batch is stored until it has matched, and is the next source's first. So no restart forgets a mismatch."""
+    key, version = _derive_unmatched_batch_key(settings), derive_key(settings.logs)
     if is_first and (listing := index_cache.load_value(key, version)):
         return _index_listing(listing, settings, manifest, index_cache)
     logs = index_batch(catalog, settings, manifest, index_cache, seed)
     index_cache.store_value(key, version, logs.listing)
     return logs
+
+
+def delete_unmatched_batch(settings: SiteSettings, index_cache: DiskCache) -> None:
+    index_cache.delete_value(_derive_unmatched_batch_key(settings))
 
 
 def index_batch(
@@ -76,24 +89,38 @@ def index_batch(
     """Index a random batch with the keys of ``manifest``. Without any, ``LogSource`` selects the pool's cameras.
 
     Without ``seed`` it is the batch for evaluations, which depends only on the catalog, and so is cached. It grows
-    until it is complete if the logs are too small for a hash to choose their held-out episodes.
+    until it is complete if the logs are too small for a hash to choose their held-out episodes. If it has no usable
+    episode, a stored or partial listing is replaced.
     """
     options, scale = settings.logs, 1.0
     generator = create_generator(seed or catalog.derive_fingerprint())
+    min_count = MIN_TRAINING_EPISODE_COUNT if seed else MIN_EVALUATION_EPISODE_COUNT
     while True:
         listing = draw_listing(
             catalog, options, generator, scale, weights=settings.sampling, cache=index_cache, finds_held_out=not seed
         )
         try:
             logs = _index_listing(listing, settings, manifest, index_cache)
-            frame_count = (logs.episodes.frame_counts / logs.episodes.probabilities).sum()
-            if listing.has_all_listed or seed or frame_count >= MIN_SAMPLED_FRAME_COUNT:
-                return logs
+        except StoreUnavailableError:
+            raise
         except LogError as error:
-            can_grow = (options.episodes or not listing.recordings) and not listing.has_all_listed
-            if isinstance(error, StoreUnavailableError) or not can_grow:
+            can_grow = bool(options.episodes or not listing.recordings)
+            if isinstance(error, NoEpisodeError):
+                if not seed and not catalog.is_current and (listing.recordings or listing.has_all_listed):
+                    catalog.list_again()
+                    return index_batch(catalog, settings, manifest, index_cache)
+                can_grow |= error.has_missing_episodes or scale < _MAX_UNREADABLE_SCALE
+            if listing.has_all_listed or not can_grow:
                 raise
-        scale *= 4
+            scale *= _MAX_GROWTH_FACTOR
+            continue
+        probabilities = logs.episodes.probabilities
+        has_frames = bool(seed) or (logs.episodes.frame_counts / probabilities).sum() >= MIN_SAMPLED_FRAME_COUNT
+        sampled_count = int((probabilities < 1).sum())  # Without the episodes that were added for `held_out`.
+        if listing.has_all_listed or (has_frames and sampled_count >= min_count):
+            return logs
+        factor = _MIN_GROWTH_FACTOR * min_count / max(sampled_count, 1) if has_frames else _MAX_GROWTH_FACTOR
+        scale *= min(factor, _MAX_GROWTH_FACTOR)
 
 
 def open_site_logs(directory: Path, settings: SiteSettings, manifest: Manifest | None = None) -> Logs:

@@ -47,6 +47,7 @@ from coframe.site.site_inputs import (
     MAX_INDEX_SHARE,
     UNIT_AMBIGUITY_FILE_NAME,
     create_index_cache,
+    delete_unmatched_batch,
     hash_match,
     index_batch,
     index_training_batch,
@@ -77,8 +78,8 @@ class _Rescan:
 
     def __init__(self, run_job: Callable[["_Rescan"], None]) -> None:
         self.gate, self.error = BackgroundGate(), cast(Exception | None, None)
-        self.index: _Index | None = None  # None if the logs have not changed.
-        self.source: LogSource | None = None
+        self.index: _Index | None = None
+        self.source: LogSource | None = None  # None if the logs have not changed.
         self.thread = threading.Thread(target=self._run, args=(run_job,), daemon=True)
         self.thread.start()
 
@@ -123,6 +124,8 @@ class SiteLogs:
         self._layout: InputLayout | None = None  # That of `_source`.
         self._indexed_at = time.monotonic()
         self._rescan: _Rescan | None = None
+        self._rescan_problem: str | None = None
+        self._needs_listing = False  # The index was discarded, and a stored or partial listing can be the cause.
         self._source: LogSource | None = None
         self._stem: Stem | None = None
         self._isolated_stem: Stem | None = None  # Outlives each source, so that all use one encoder process.
@@ -136,7 +139,7 @@ class SiteLogs:
 
     def _discard_index(self) -> None:
         self.close()
-        self._index = None
+        self._index, self._needs_listing = None, True
 
     @contextmanager
     def _discard_index_on_error(self) -> Iterator[None]:
@@ -166,7 +169,10 @@ class SiteLogs:
     def load_index(self) -> _Index:
         if self._index is None:
             self._indexed_at = time.monotonic()
-            self._index = self._build_index(open_catalog(self._directory, self._settings, self._index_cache))
+            catalog = open_catalog(self._directory, self._settings, self._index_cache)
+            if self._needs_listing and not catalog.is_current:
+                catalog.list_again()
+            self._index, self._needs_listing, self._rescan_problem = self._build_index(catalog), False, None
         return self._index
 
     def rescan_if_due(self) -> None:
@@ -175,7 +181,6 @@ class SiteLogs:
             self._limit_caches(self._config)
         self.reload_camera()
         self._finish_rescan()
-        self._save_usage()
         if self._is_daemon and self._source is not None and not self._source.logs.listing.is_complete:
             save_left_out(self._directory, self._source.summarize_left_out())
         is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
@@ -188,6 +193,14 @@ class SiteLogs:
             self._rescan = _Rescan(partial(self._run_rescan, index, source))
             self._rescan.thread.join(RESCAN_TIMEOUT_S if index.logs.listing.is_complete else 0)
             self._finish_rescan()
+        self._handle_store_outage()
+        self._save_usage()
+
+    def _handle_store_outage(self) -> None:
+        """Deleted local recordings must leave the buffer, also while a store keeps a due rescan from ending."""
+        sources = filter(None, (self._source, self._rescan.source)) if self._rescan else ()
+        if self._source and (self._rescan_problem or any(source.is_waiting_for_store for source in sources)):
+            self._source.remove_changed_local_clips()
 
     def reload_camera(self) -> None:
         """Replace the source if the stored camera adapter has changed. No round may be sampling."""
@@ -199,39 +212,49 @@ class SiteLogs:
     def _run_rescan(self, index: _Index, source: LogSource, rescan: _Rescan) -> None:
         def wait_for_refill() -> None:
             """A round may be waiting for it, and the listing would compete for the GIL."""
-            while source.is_loading and not rescan.gate.is_closed:
+            while source.is_loading and not (source.is_waiting_for_store or rescan.gate.is_closed):
                 time.sleep(_STOP_POLL_INTERVAL_S)
 
-        fingerprint = index.catalog.derive_fingerprint()
         wait_for_refill()
-        index.catalog.list_again()
+        # `source` must not draw from new pages before a batch for evaluations has checked them against `held_out`.
+        (catalog := index.catalog.copy_for_rescan()).list_again()
         listing = index.logs.listing
         needs_batch = (
             listing.has_all_listed or not listing.is_listed or source.has_changed_episodes or source.refill_problem
         )
-        if needs_batch or index.catalog.derive_fingerprint() != fingerprint:
+        if (
+            needs_batch
+            or catalog.derive_fingerprint() != index.catalog.derive_fingerprint()
+            or any(source.iterate_changed_clips(uses_store=True))  # The listing lacks the files of data sets.
+        ):
             wait_for_refill()
-            rescan.index = self._build_index(index.catalog)
+            rescan.index = self._build_index(catalog)
             rescan.source = self._create_source(rescan.index, cast(Stem, self._stem))
             rescan.gate.wait_while_suspended()
             rescan.source.load_samples_of(source, secrets.token_bytes(32))
+        else:
+            rescan.index = index._replace(catalog=catalog)
 
     def _finish_rescan(self) -> None:
         """Deleted recordings must leave the buffer, also if the rescan fails. A failure of the store shows none."""
         if (rescan := self._rescan) is None or rescan.thread.is_alive():
             return
-        self._rescan = None
+        self._rescan, self._rescan_problem = None, None
         if isinstance(rescan.error, StoreUnavailableError):
             logger.warning("the rescan is repeated after the next round", cause=str(rescan.error))
-            self._indexed_at = -math.inf
+            self._indexed_at, self._rescan_problem = -math.inf, f"the rescan waits for the store: {rescan.error}"
+            self._handle_store_outage()
         elif rescan.error is not None:
             self._discard_index()
             raise rescan.error
         elif rescan.source is not None:
-            # Its refill can be waiting for a slow store.
-            threading.Thread(target=cast(LogSource, self._source).close, daemon=True).start()
+            previous_source = cast(LogSource, self._source)
+            threading.Thread(target=previous_source.close, daemon=True).start()  # It can be waiting for a slow store.
             self._source, self._index = None, rescan.index
             self._adopt_source(rescan.source, cast(Stem, self._stem))
+            rescan.source.resume_refill_of(previous_source, secrets.token_bytes(32))
+        elif rescan.index is not None and self._index is not None:
+            self._index = self._index._replace(catalog=rescan.index.catalog)
 
     def _create_source(self, index: _Index, stem: Stem) -> LogSource:
         def index_next_batch(is_first: bool) -> Logs:
@@ -258,8 +281,20 @@ class SiteLogs:
             thread_count=thread_count,
             weights=settings.sampling,
             index_batch=index_next_batch,
+            on_batch_match=partial(delete_unmatched_batch, settings, self._index_cache),
             ambiguity_file=None if self._split else UnitAmbiguityFile(self._directory / UNIT_AMBIGUITY_FILE_NAME),
         )
+
+    def _open_source(self, stem: Stem) -> LogSource:
+        """A failure with a stored or partial listing is not final, because the complete, present one may match."""
+        index = self.load_index()
+        try:
+            with self._discard_index_on_error():
+                return self._create_source(index, stem)
+        except LogError as error:
+            if index.catalog.is_current or isinstance(error, StoreUnavailableError):
+                raise
+        return self._open_source(stem)
 
     def _add_action_keys(self, action_keys: dict[str, tuple[str, ...]]) -> None:
         def add_keys(manifest: Manifest) -> Manifest:
@@ -291,6 +326,7 @@ class SiteLogs:
 
     def _save_usage(self) -> None:
         if self._is_daemon and (source := self._source) is not None:
+            problem = source.refill_problem or self._rescan_problem
             usage = replace(
                 self._usage,
                 transition_count=source.transition_count,
@@ -298,7 +334,7 @@ class SiteLogs:
                 is_listed=source.logs.listing.is_listed,
                 buffered_count=source.cached_count,
                 required_count=self._compute_required_count(self._round_config or self._config),
-                refill_problem=source.refill_problem and source.refill_problem.encode(errors="replace").decode(),
+                refill_problem=problem and problem.encode(errors="replace").decode(),
             )
             save_log_usage(self._directory, usage)
             self._usage_time = time.monotonic()
@@ -316,9 +352,7 @@ class SiteLogs:
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             self._split_min_count = self._compute_required_count(self._round_config or self._config)
-            with self._discard_index_on_error():
-                source = self._create_source(self.load_index(), stem)
-            self._adopt_source(source, stem)
+            self._adopt_source(self._open_source(stem), stem)
             if config is not None:  # The index has grown.
                 self._limit_caches(config)
         return cast(LogSource, self._source)

@@ -1,0 +1,241 @@
+"""Sampled logs that are renamed, linked, deleted or only partly present. The limits are lowered."""
+
+import json
+import shutil
+from collections import Counter
+from contextlib import closing, contextmanager
+
+import numpy as np
+import pytest
+
+from coframe.datasets import LogOptions, LogSource, MismatchError, listing, open_logs
+from coframe.datasets.catalog import Catalog
+from coframe.datasets.reader import StoreUnavailableError
+from coframe.site import site_inputs
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.log_usage import load_log_usage
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import SiteLogs
+from tests.logs import bag_writers, two_arms
+from tests.logs.indexed_writers import list_image_messages
+from tests.logs.test_large_logs import (
+    ARMS_OPTIONS,
+    FRAME_COUNT,
+    arms_stem,  # noqa: F401 (A fixture.)
+    collect_training_frames,
+    draw_recordings,
+    logs_directory,  # noqa: F401 (A fixture.)
+    lower_limits,
+    original_directory,  # noqa: F401 (A fixture.)
+    write_files,
+)
+from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides
+from tests.logs.writers import write_random_logs
+
+# ruff: noqa: F811 (Parameters name the imported fixtures.)
+
+pytestmark = pytest.mark.slow
+
+
+def read_frames(path):
+    with closing(LogSource(open_logs(path), STEM)) as source:
+        return collect_frames(source.sample_episodes(10**6, 1, b""))
+
+
+def collect_buffered_frames(source):
+    return {frame.tobytes() for frame in source.sample_buffered(10**6, b"").current}
+
+
+@contextmanager
+def open_daemon_logs(directory, data, stem=STEM, **settings):
+    """A rescan is always due."""
+    policy = DisclosurePolicy(min_transition_count=0)
+    settings = SiteSettings(data, disclosure=policy, thread_count=1, rescan_interval_h=0, **settings)
+    with closing(SiteLogs(directory, settings, is_daemon=True)) as logs:
+        logs.prepare_sample(stem, CONFIG)
+        logs.select_stem(stem).wait_for_refill()
+        yield logs
+
+
+def complete_rescan(logs, stem=STEM):
+    """Return the source after a rescan that has started during this call."""
+    for _ in range(2):
+        if logs._rescan is not None:
+            logs._rescan.thread.join()
+        logs.prepare_sample(stem, CONFIG)
+        logs.rescan_if_due()
+    if logs._rescan is not None:
+        logs._rescan.thread.join()
+    logs.prepare_sample(stem, CONFIG)
+    return logs.select_stem(stem)
+
+
+def write_data_set(root, episode_count, listed_count=None):
+    two_arms.write_logs(root, range(100, 100 + episode_count))
+    if listed_count:
+        with (root / "meta/episodes.jsonl").open("a") as file:
+            rows = ({"episode_index": index, "length": 120} for index in range(episode_count, listed_count))
+            file.writelines(f"\n{json.dumps(row)}" for row in rows)
+    info = json.loads((root / "meta/info.json").read_text())
+    (root / "meta/info.json").write_text(json.dumps(info | {"total_episodes": listed_count or episode_count}))
+
+
+@pytest.mark.parametrize("is_sampled", [False, True])
+@pytest.mark.parametrize("change", ["rename", "link"])
+def test_named_episodes_stay_held_out_under_another_path(tmp_path, logs_directory, monkeypatch, change, is_sampled):
+    write_files(logs_directory / "test", range(1000, 1008))
+    options, named_frames = LogOptions(held_out=("test",)), read_frames(logs_directory / "test")
+    if is_sampled:
+        lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=options) as source:
+        assert source.held_out_episode_count == 8
+    if change == "rename":
+        (logs_directory / "test").rename(logs_directory / "renamed")
+    else:
+        (logs_directory / "latest").symlink_to("test")
+    shutil.rmtree(tmp_path / site_inputs.CACHE_DIRECTORY_NAME)
+    with open_source(tmp_path, logs=options) as source:
+        assert named_frames.isdisjoint(collect_training_frames(source, 6))
+        assert source.held_out_episode_count == 8 or (change, is_sampled) == ("rename", True)
+
+
+def test_renamed_episodes_are_held_out_for_as_long_as_their_pattern_is_set(tmp_path):
+    for index, name in enumerate("abc"):
+        write_random_logs(tmp_path / f"logs/{name}/demos.hdf5", 1, FRAME_COUNT, index)
+    first_frames, second_frames = (read_frames(tmp_path / "logs" / name) for name in "ab")
+    assert read_sides(tmp_path, logs=LogOptions(held_out=("a",)))[1] == first_frames
+    (tmp_path / "logs/a").rename(tmp_path / "logs/z")
+    assert read_sides(tmp_path, logs=LogOptions(held_out=("a", "b")))[1] == first_frames | second_frames
+    assert read_sides(tmp_path, logs=LogOptions(held_out=("b",)))[1] == second_frames
+
+
+def test_pattern_names_a_directory_that_is_listed_under_a_link(tmp_path, logs_directory, monkeypatch):
+    write_files(logs_directory / "test", range(1000, 1008))
+    (logs_directory / "latest").symlink_to("test")
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=LogOptions(held_out=("test",))) as source:
+        assert source.held_out_episode_count == 8
+
+
+def test_rename_of_more_named_episodes_than_were_read_stops_the_training(tmp_path, logs_directory, monkeypatch):
+    lower_limits(monkeypatch)
+    named_frames = read_frames(logs_directory / "1")
+    with open_daemon_logs(tmp_path, logs_directory, logs=LogOptions(held_out=("1",))) as logs:
+        (logs_directory / "1").rename(logs_directory / "test")
+        with pytest.raises(MismatchError, match=r"`held_out` has 1, which names no episode .* any more"):
+            complete_rescan(logs)
+    with pytest.raises(MismatchError, match="any more"):
+        open_source(tmp_path, logs=LogOptions(held_out=("1",)))
+    with open_source(tmp_path, logs=LogOptions(held_out=("test",))) as source:
+        assert named_frames.isdisjoint(collect_training_frames(source, 4))
+
+
+@pytest.mark.parametrize("patterns", [(28, 29), ("set/28", "set/29"), ("2[89]",)])
+def test_named_episodes_of_a_data_set_are_in_every_evaluation_batch(tmp_path, patterns):
+    (tmp_path / "set/meta").mkdir(parents=True)
+    (tmp_path / "set/meta/info.json").write_text(json.dumps({"total_episodes": 60_000}))
+    for seed in range(5):
+        [found] = draw_recordings(tmp_path, seed, LogOptions(held_out=patterns), finds_held_out=True).recordings
+        assert {28, 29} <= found.subset.remainders and len(found.subset.remainders) < 1200
+
+
+@pytest.mark.parametrize("prefix", ["", "a.hdf5/"])
+def test_named_episodes_of_an_hdf5_file_are_in_the_evaluation_batch(tmp_path, monkeypatch, prefix):
+    write_random_logs(tmp_path / "logs/a.hdf5", 200, FRAME_COUNT)
+    lower_limits(monkeypatch, 20)
+    with open_source(tmp_path, logs=LogOptions(held_out=(f"{prefix}demo_28", f"{prefix}demo_129"))) as source:
+        names = {episode.name for episode in source.logs.episodes[source.batch.is_held_out]}
+        assert names == {"demo_28", "demo_129"} and source.logs.episode_count < 60
+
+
+def test_evaluation_batch_of_split_bags_grows_by_recordings_and_not_by_files(tmp_path, monkeypatch):
+    for index in range(6):
+        (directory := tmp_path / f"logs/shift_{index}").mkdir(parents=True)
+        messages = list_image_messages(range(24), [10**6 * index + 100 * frame for frame in range(24)])
+        bag_writers.write_split_bag(directory, messages, messages_per_file=4)
+    monkeypatch.setattr(listing, "BATCH_EPISODE_COUNT", 12)  # The files of one bag.
+    monkeypatch.setattr(site_inputs, "MIN_SAMPLED_FRAME_COUNT", 0)
+    logs = site_inputs.open_site_logs(tmp_path, SiteSettings(tmp_path / "logs"))
+    assert (logs.episode_count, logs.listing.is_complete) == (6, True)
+
+
+def test_site_that_restarts_after_each_refill_draws_new_batches(tmp_path, logs_directory, monkeypatch):
+    lower_limits(monkeypatch)
+    batches = set()
+    for _ in range(3):
+        with open_source(tmp_path) as source:
+            collect_training_frames(source, 1)
+            batches.add(source._latest_batch.logs.episodes.ids.tobytes())
+    assert len(batches) == 3
+
+
+def test_rescan_that_interrupts_a_refill_repeats_it(tmp_path, logs_directory, monkeypatch):
+    lower_limits(monkeypatch)
+    with open_daemon_logs(tmp_path, logs_directory) as logs:
+        (source := logs.select_stem(STEM)).fill_cache(100, b"")
+        write_files(logs_directory / "new", [1000])
+        logs.rescan_if_due()
+        logs._rescan.thread.join()
+        with source.suspend_refill():
+            source.sample_transitions(100, b"")
+            count = logs._rescan.source.cached_count
+            logs.prepare_sample(STEM, CONFIG)
+        logs.select_stem(STEM).wait_for_refill()
+        assert logs.select_stem(STEM) is not source and logs.select_stem(STEM).cached_count >= count + 100
+
+
+@pytest.mark.parametrize("drawn_count", [15, 31, 199])
+def test_subset_has_all_drawn_episodes_with_equal_probabilities(drawn_count):
+    generator = np.random.default_rng(0)
+    subsets = [listing._draw_subset(200, drawn_count, generator).remainders for _ in range(4000)]
+    assert set(map(len, subsets)) == {drawn_count}
+    counts = Counter(index for subset in subsets for index in subset)
+    assert [counts[index] for index in range(200)] == pytest.approx([20 * drawn_count] * 200, rel=0.25)
+
+
+def test_deleted_local_recordings_leave_the_buffer_while_the_store_is_unavailable(tmp_path, monkeypatch):
+    def fail_listing(_):
+        raise StoreUnavailableError("connection refused")
+
+    write_files(tmp_path / "logs", range(20, 30))
+    deleted_frames = read_frames(tmp_path / "logs/0")
+    with open_daemon_logs(tmp_path, tmp_path / "logs") as logs:
+        assert deleted_frames & collect_buffered_frames(logs.select_stem(STEM))
+        shutil.rmtree(tmp_path / "logs/0")
+        monkeypatch.setattr(Catalog, "list_again", fail_listing)
+        assert deleted_frames.isdisjoint(collect_buffered_frames(complete_rescan(logs)))
+    assert load_log_usage(tmp_path).refill_problem == "the rescan waits for the store: connection refused"
+
+
+def test_rescan_removes_the_deleted_episodes_of_a_sampled_data_set(tmp_path, monkeypatch, arms_stem):
+    write_data_set(tmp_path / "logs", 24)
+    lower_limits(monkeypatch, 12)
+    with open_daemon_logs(tmp_path, tmp_path / "logs", arms_stem, logs=ARMS_OPTIONS) as logs:
+        source = logs.select_stem(arms_stem)
+        assert complete_rescan(logs, arms_stem) is source
+        deleted_ids = {key[0] for key in source._buffer.clips}
+        episodes = open_logs(tmp_path / "logs", ARMS_OPTIONS).episodes
+        for episode in episodes[np.isin(episodes.ids, np.array([*deleted_ids], np.uint64))]:
+            episode.source.reader.list_files(episode.location)[0].unlink()
+        source = complete_rescan(logs, arms_stem)
+        assert source.cached_count and deleted_ids.isdisjoint(key[0] for key in source._buffer.clips)
+
+
+def test_stored_listing_is_replaced_if_its_recordings_were_moved(tmp_path, logs_directory, monkeypatch):
+    lower_limits(monkeypatch)
+    settings = SiteSettings(logs_directory)
+    for name in ("daemon", "command"):
+        site_inputs.open_site_logs(tmp_path, settings)
+        logs_directory.rename(tmp_path / name)
+        logs_directory.mkdir()
+        (tmp_path / name).rename(logs_directory / name)
+        if name == "command":
+            assert site_inputs.open_site_logs(tmp_path, settings).episode_count > 20
+            continue
+        with open_source(tmp_path) as source:
+            assert source.fill_cache(500, b"") >= 500
+
+
+def test_partial_download_of_a_large_data_set_has_all_present_episodes(tmp_path):
+    write_data_set(tmp_path / "logs", 3, listed_count=20_000)
+    assert site_inputs.open_site_logs(tmp_path, SiteSettings(tmp_path / "logs", logs=ARMS_OPTIONS)).episode_count == 3
