@@ -87,6 +87,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No round has opened for far longer than the schedule allows. Run `coframe pool status`.
+      - alert: CoframeRoundsStalled
+        expr: max(coframe_round_overdue_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: A due round has not opened or ended. `coframe pool status` has the cause.
       - alert: CoframeWaitingForSites
         expr: max(coframe_recovering) == 1 or max(coframe_awaited_sites) > 0
         for: 5m

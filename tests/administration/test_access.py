@@ -48,6 +48,7 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/node-urls"): MEMBERS,
     ("GET", "/v1/time"): MEMBERS,
     ("GET", "/v1/capacity"): MEMBERS,
+    ("GET", "/v1/progress"): MEMBERS,
     ("GET", "/v1/member"): MEMBERS,
     ("POST", "/v1/member/key"): MEMBERS,
     ("POST", "/v1/rounds/{round_number}/commitment"): SITE,

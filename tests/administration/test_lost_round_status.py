@@ -12,6 +12,7 @@ from coframe.node.dashboard.status import _summarize_last_round
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal
 from coframe.replay.explanation import explain_round
+from coframe.replay.round_facts import RoundFacts
 from tests.administration.synthetic_reports import build_report
 from tests.administration.test_dashboard_statements import STATUS
 
@@ -28,9 +29,11 @@ def build_skipped_report(reason):
         (Reason.BELOW_QUORUM, 2, "Round 3 was skipped (cause): 0 accepted, none refused."),
     ],
 )
-def test_status_names_the_revision_of_a_lost_round(monkeypatch, capsys, tmp_path, reason, head_round_number, expected):
+async def test_status_names_the_revision_of_a_lost_round(
+    monkeypatch, capsys, tmp_path, reason, head_round_number, expected
+):
     state = Mock(head=Mock(number=2, base_revision=1, round_number=head_round_number))
-    summary = _summarize_last_round(build_skipped_report(reason), [], state)
+    summary = await _summarize_last_round(Mock(), build_skipped_report(reason), [], state)
     monkeypatch.setattr(status_command, "run_with_client", lambda *_: replace(STATUS, last_ended_round=summary))
     status_command.show_status(tmp_path, as_json=False)
     assert expected in capsys.readouterr().out.splitlines()
@@ -48,6 +51,6 @@ def test_dashboard_does_not_list_a_lost_round_as_skipped(tmp_path, reason, expec
 def test_placeholder_record_of_a_lost_round_shows_no_conversion_and_no_revert(reason, expected_count):
     report = build_skipped_report(reason)
     record = replace(report.record, base_revision=1, base_weights=replace(report.record.base_weights, round_number=3))
-    explanation = explain_round(Mock(report=replace(report, record=record), attempts=[], roster=[], error_reports=[]))
+    explanation = explain_round(RoundFacts(replace(report, record=record), base_version=1))
     assert [cause.kind for cause in explanation.causes] == ["conversion"] * expected_count
     assert len(explanation.notes) == expected_count

@@ -50,6 +50,7 @@ OTHER_PATHS = (
     "/health",
     "/ready",
     "/v1/capacity",
+    "/v1/progress",
     "/dashboard/site?name=x",
     STATUS_PATH,
     MEMBER_STATUS_PATH,

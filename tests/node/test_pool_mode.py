@@ -303,6 +303,7 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
     ],
 )
 def test_notice_says_for_whom_the_pool_waits_and_what_to_do(status, expected_parts):
-    assert not re.search(rb'"[abc]"', encode_message(status.replace_names(())))
+    assert not re.search(rb'"[abc]"', encode_message(status.remove_names()))
     assert [part for part in expected_parts if part not in describe_recovery(status)] == []
+    assert not re.search(r"\b[bc]\b|: a\b|For a\b|these", describe_recovery(status, hides_sites=True))
     assert describe_recovery(RecoveryStatus()) is None

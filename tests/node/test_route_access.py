@@ -36,6 +36,7 @@ RECOVERY_ROUTES = WITNESS_ROUTES | {
     "GET /v1/time": MEMBERS,
     "GET /v1/member": MEMBERS,
     "GET /v1/capacity": MEMBERS,
+    "GET /v1/progress": MEMBERS,
     "GET /v1/node-urls": MEMBERS,
     "GET /v1/round": MEMBERS,
     "GET /v1/rounds/{round_number}/outcome": MEMBERS,

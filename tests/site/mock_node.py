@@ -29,6 +29,7 @@ from coframe.protocol.readers import READER_HISTORY_PATH
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
+from coframe.protocol.stalls import PROGRESS_PATH, PoolProgress
 from coframe.protocol.trust import TRUST_PATH
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import MockPool, Slot, wait_until
@@ -76,7 +77,7 @@ class MockNode:
                 web.get("/v1/readers", self._list_readers),
                 web.get(READER_HISTORY_PATH, self._get_reader_history),
                 web.put("/v1/error-report", self._receive_error_report),
-                web.get("/v1/capacity", self._get_capacity),
+                web.get(PROGRESS_PATH, self._get_progress),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
                 web.post("/v1/rounds/{round}/proof", self._get_proof),
@@ -213,8 +214,8 @@ class MockNode:
     async def _get_reader_history(self, _: web.Request) -> web.Response:
         return build_reply(self.pool.reader_history)
 
-    async def _get_capacity(self, _: web.Request) -> web.Response:
-        return build_reply(self.pool.has_capacity)
+    async def _get_progress(self, _: web.Request) -> web.Response:
+        return build_reply(PoolProgress(self.pool.has_capacity))
 
     async def _get_roster_entry(self, _: web.Request) -> web.Response:
         public_keys = self.pool.roster.public_keys

@@ -21,7 +21,7 @@ from tests.site.conftest import SITE_KEY
 from tests.site.mock_node import MockNode
 from tests.site.mock_pool import MockPool, wait_until
 
-PERIODIC_PATHS = {"/ready", LOG_SYNC_PATH, "/v1/node-urls", "/v1/capacity", READER_HISTORY_PATH}
+PERIODIC_PATHS = {"/ready", LOG_SYNC_PATH, "/v1/node-urls", "/v1/progress", READER_HISTORY_PATH}
 LONG_POLL_PATHS = {"/v1/round", "/v1/rounds/N/outcome"}
 
 

@@ -13,6 +13,7 @@ class RecoveryStatus(Struct, frozen=True):
     state: Literal["serving", "awaiting_acknowledgments", "recovering"] = "serving"
     missing_site_count: int = 0  # At least this many of ``pending_sites`` must connect.
     pending_sites: tuple[str, ...] = ()
+    pending_groups: tuple[tuple[str, ...], ...] = ()  # Each has the two or more pending sites of one organization.
     needs_administrator: bool = False
     retired_sites: tuple[str, ...] = ()  # Those of ``pending_sites`` whose awaited key was revoked or replaced.
     awaits_all_members: bool = False  # No sites are known as the witnesses, so any member may hold a later log.
@@ -29,7 +30,7 @@ class RecoveryStatus(Struct, frozen=True):
     is_storage_full: bool = False  # A site has sent weights that the nodes could not store.
     lacks_revisions: bool = False  # The log names revisions after ``head_revision``, which no member has supplied.
 
-    def replace_names(self, placeholder: tuple[str, ...]) -> "RecoveryStatus":
-        """Return the status for a viewer, with ``placeholder`` for each list that names a site."""
+    def remove_names(self) -> "RecoveryStatus":
+        """Return the status for a viewer, without the lists that name a site."""
         lists = [name for name in self.__struct_fields__ if isinstance(getattr(self, name), tuple)]
-        return replace(self, **{name: placeholder for name in lists if getattr(self, name)})
+        return replace(self, **dict.fromkeys(lists, ()))

@@ -27,6 +27,15 @@ def count_signer_margin(node_regions: Sequence[str], working_nodes: Collection[i
     return sum(sizes[_count_required_regions(node_regions) - 1 :]) - 1
 
 
+def describe_missing_regions(node_regions: Sequence[str], working_nodes: Collection[int]) -> str | None:
+    """Return the cause and the remedy if ``working_nodes`` are in too few regions to sign a round."""
+    working_regions = {node_regions[index] for index in working_nodes}
+    if len(set(node_regions)) < MAX_REGION_THRESHOLD or len(working_regions) >= MAX_REGION_THRESHOLD:
+        return None
+    names = " or ".join(sorted(set(node_regions) - working_regions))
+    return f"two regions must sign, but region {names} has no available node with a certified key. Start one there"
+
+
 def assess_regions(
     node_regions: Sequence[str], working_nodes: Collection[int] | None = None, margin: int | None = None
 ) -> list[RegionStatus]:

@@ -12,6 +12,7 @@ from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.regions import RegionStatus
 from coframe.protocol.rounds import RefusedAttempt
 from coframe.protocol.site_errors import SiteErrorSummary
+from coframe.protocol.stalls import Stall
 from coframe.protocol.wrong_results import WrongResult
 
 STATUS_PATH = "/v1/status"
@@ -130,6 +131,10 @@ class MemberStatus(Struct, frozen=True):
     organization: str = ""  # By default its own name.
 
     @property
+    def has_organization(self) -> bool:
+        return self.organization not in ("", self.name)
+
+    @property
     def description(self) -> str:
         return f"suspended through round {self.suspended_until_round}" if self.state == "suspended" else self.state
 
@@ -160,7 +165,14 @@ class LiveRound(Struct, frozen=True):
     @property
     def quorum_description(self) -> str:
         count = self.accepted_organization_count
-        return f"quorum {self.quorum}" if count is None else f"{count} of the quorum's {self.quorum} organizations"
+        if count is None:
+            return f"quorum {self.quorum}"
+        return f"{count} organization{'s' * (count != 1)}, quorum {self.quorum}"
+
+    @property
+    def is_below_quorum(self) -> bool:
+        count = self.accepted_organization_count
+        return (self.accepted_count if count is None else count) < self.quorum
 
     @property
     def description(self) -> str:
@@ -189,7 +201,7 @@ class RoundSummary(Struct, frozen=True):
     latent_rms: float | None = None
     shuffled_after: float | None = None  # The 1-step ratio with the actions of other transitions.
     last_verdict_at_s: int | None = None  # Unix time.
-    is_converted: bool = False  # The round started from a conversion of the base revision, after an upgrade.
+    is_converted: bool = False  # The round started from the conversion of a base revision of format version 1.
 
     @property
     def base_description(self) -> str:
@@ -230,3 +242,5 @@ class PoolStatus(Struct, frozen=True):
     wrong_results: list[WrongResult] = []  # The newest of each node, if it is recent.
     regions: list[RegionStatus] = []
     notice_sites: dict[str, list[str]] = {}  # By notice: all the sites that it concerns. Empty for a viewer.
+    stall: Stall | None = None  # One of ``notices`` describes it.
+    withheld_revision: int | None = None  # A later one than ``head_revision``, which is not final yet.

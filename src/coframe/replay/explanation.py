@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from coframe.aggregation.result_check import INCONCLUSIVE_CHECK_ADVICE, OBJECTION_ADVICE, STALE_EPISODES_ADVICE
 from coframe.formats.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
+from coframe.protocol.gate_config import FULL_WEIGHT, MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
 from coframe.protocol.site_errors import SiteError, assess_reports
 from coframe.protocol.status import RoundSummary
@@ -43,6 +43,7 @@ class Explanation(Struct, frozen=True):
     site_errors: list[SiteError]  # Of the head after the round, as the sites report them.
     unreported_sites: list[str]  # On the roster, and in neither ``site_errors`` nor ``expired_sites``.
     expired_sites: list[str] = []  # Their current report has only scores of other revisions, including a later one.
+    fill_weights: dict[str, float] = {}  # By site: the weight, from 0 to 1, with which its earlier delta counted.
 
     @property
     def causes_heading(self) -> str:
@@ -57,16 +58,24 @@ def average_ratios(ratios: Ratios) -> float:
     return (ratios.one_step + ratios.five_step) / (2 * Q16_ONE)
 
 
-def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) -> RoundSummary:
+def has_own_base(report: RoundReport) -> bool:
+    """Return whether the round started from a conversion or a widening of its base revision."""
+    is_lost = report.skip is not None and report.skip.reason == Reason.ROUND_LOST  # Its record is a placeholder.
+    return not is_lost and report.record.base_weights.round_number == report.record.round_number
+
+
+def summarize_round(
+    report: RoundReport, contributions: Sequence[Contribution], base_version: int | None = None
+) -> RoundSummary:
+    """``base_version`` is the base revision's format version. Only the conversion from version 1 is lossy."""
     accepted = [item for item in contributions if item.reason is None]
     rotations = [item.rotation_degrees for item in accepted if item.rotation_degrees is not None]
     residuals = [item.residual for item in accepted if item.residual is not None]
-    is_lost = report.skip is not None and report.skip.reason == Reason.ROUND_LOST  # Its record is a placeholder.
     summary = RoundSummary(
         round=report.record.round_number,
         revision=report.revision.number if report.revision else None,
         base_revision=report.record.base_revision,
-        is_converted=not is_lost and report.record.base_weights.round_number == report.record.round_number,
+        is_converted=base_version == 1 and has_own_base(report),
         skip_reason=report.skip.reason.value if report.skip else None,
         skip_message=report.skip.message if report.skip else None,
         accepted_count=len(accepted),
@@ -95,7 +104,7 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     saved_sites = {item.site for item in contributions}
     attempts = {item.site: item for item in facts.attempts if item.site not in saved_sites}
     contributions += [attempts[site] for site in sorted(attempts)]
-    summary = summarize_round(facts.report, contributions)
+    summary = summarize_round(facts.report, contributions, facts.base_version)
     absent_sites = sorted(set(facts.roster) - {item.site for item in contributions})
     causes = []
     if facts.report.metrics is not None:
@@ -136,7 +145,14 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
         site_errors,
         sorted(unknown_sites - expired_sites),
         sorted(expired_sites),
+        _list_fill_weights(facts.report),
     )
+
+
+def _list_fill_weights(report: RoundReport) -> dict[str, float]:
+    """Return the weights in descending order. A skipped round has combined no fill into a revision."""
+    weights = (report.review.fill_weights or {}) if report.review and report.revision else {}
+    return {site: weights[site] / FULL_WEIGHT for site in sorted(weights, key=lambda site: (-weights[site], site))}
 
 
 def _join_names(names: Iterable[str]) -> str:

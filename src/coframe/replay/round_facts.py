@@ -41,6 +41,7 @@ class RoundFacts(NamedTuple):
     base_roster: Collection[str] | None = None  # Of the base revision's round, or of round 1. None if it is lost.
     error_reports: Sequence[ErrorReport] = ()  # The present ones, which cover only recent revisions.
     regression_limit: float | None = None
+    base_version: int | None = None  # The format version of the base revision.
 
 
 async def _read_roster(source: RecordSource, report: RoundReport | None) -> Collection[str] | None:
@@ -74,4 +75,5 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
         await _read_roster(source, base_report),
         [signed.message for signed in await source.list_error_reports()],
         config.gates.regression_limit / Q16_ONE,
+        base.version,
     )

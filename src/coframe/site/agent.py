@@ -28,7 +28,7 @@ from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal, Revision
 from coframe.protocol.trust import UnconfirmedRootError
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
-from coframe.site.capacity_monitor import record_pool_capacity
+from coframe.site.capacity_monitor import record_pool_progress
 from coframe.site.client import Round, SiteClient
 from coframe.site.declaration import SettingsMonitor, commit_start_settings, pin_disclosure_policy
 from coframe.site.disclosure_policy import check_submission
@@ -59,15 +59,15 @@ logger = structlog.get_logger()
 
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
-    """Watch the readers of the deltas, and for full disks, which open no round. Runs until it is cancelled."""
+    """Watch the readers of the deltas, and for full disks and overdue rounds. Runs until it is cancelled."""
     async with PoolClient(credentials, options) as pool:
         while True:
-            try:
-                pool.connection.set_node_urls(pool.connection.monitor.get_node_urls())
-                await record_pool_capacity(pool, directory)
-                await record_readers(pool, directory)
-            except (CoframeError, OSError) as error:
-                logger.debug("the pool's capacity or readers are unknown", cause=str(error))
+            for record_reply in (record_pool_progress, record_readers):
+                try:
+                    pool.connection.set_node_urls(pool.connection.monitor.get_node_urls())
+                    await record_reply(pool, directory)
+                except (CoframeError, OSError) as error:
+                    logger.debug("the pool's progress or readers are unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)
 
 

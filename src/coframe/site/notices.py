@@ -14,6 +14,7 @@ class NoticeKind(StrEnum):
     ROOT = "root"
     LOGS = "logs"
     EXPORT = "export"
+    POOL = "pool"
 
 
 def _get_path(directory: Path, kind: NoticeKind) -> Path:

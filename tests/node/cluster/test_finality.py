@@ -21,11 +21,11 @@ from tests.support.pool import PoolFixture
 from tests.support.waiting import wait_until
 
 
-async def fetch_dashboard(pool: PoolFixture) -> str:
+async def fetch_dashboard(pool: PoolFixture, path: str = "/dashboard") -> str:
     identity = pool.credentials.identity
     token = create_read_token(pool.credentials.key, identity.pool_id, int(time.time()) + 600)
     async with create_session(identity, None, "") as session:
-        response = await session.get(f"{identity.node_urls[0]}/dashboard", headers={"Authorization": f"Bearer {token}"})
+        response = await session.get(f"{identity.node_urls[0]}{path}", headers={"Authorization": f"Bearer {token}"})
         return await response.text()
 
 

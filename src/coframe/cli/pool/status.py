@@ -40,6 +40,8 @@ def show_status(credentials: Path, as_json: bool) -> None:
         click.echo(f"Round {ended.round} {outcome}. Its report is lost: {ended.skip_message}.")
     elif ended is not None:
         outcome = f"was skipped ({ended.skip_message})" if ended.skip_reason else f"published revision {ended.revision}"
+        if ended.revision is not None and ended.revision == status.withheld_revision:
+            outcome = f"computed revision {ended.revision}, which is withheld"
         error = f"; 1-step error {format_number(ended.one_step_after)}" if ended.revision else ""
         refusals = format_counts(ended.refusals) or "none refused"
         click.echo(f"Round {ended.round} {outcome}: {ended.accepted_count} accepted, {refusals}{error}.")

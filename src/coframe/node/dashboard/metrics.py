@@ -80,9 +80,11 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
         ended_count = status.round.number - (status.round.phase != "ended")
     rounds = CounterMetricFamily("coframe_rounds", "Rounds that have ended.", labels=["outcome"])
     rounds.add_metric(["published"], status.head_revision)
-    rounds.add_metric(["skipped"], ended_count - status.head_revision)
+    rounds.add_metric(["skipped"], ended_count - (status.withheld_revision or status.head_revision))
     yield rounds
     yield _build_gauge("rounds_since_revision", "Rounds skipped since the newest revision.", status.skipped_round_count)
+    description = "For how long a due round has not opened or ended. `coframe pool status` has the cause."
+    yield _build_gauge("round_overdue_seconds", description, status.stall.overdue_s if status.stall else 0)
     yield _build_gauge("paused", "1 if the administrator has paused the pool.", status.is_paused)
     yield _build_gauge(
         "recovering", "1 while the pool is read-only after a start.", status.recovery.state == "recovering"
@@ -123,7 +125,7 @@ def _list_live_round_metrics(live: LiveRound) -> Iterator[Metric]:
     yield _build_gauges("round_phase", "1 for its phase.", "phase", {phase: phase == live.phase for phase in PHASES})
     yield _build_gauge("round_age_seconds", "The time since the newest round opened.", live.age_s)
     yield _build_gauge("round_deadline_seconds", "The time from its opening to its deadline.", live.deadline_s)
-    yield _build_gauge("round_quorum", "The accepted deltas that the newest round needs.", live.quorum)
+    yield _build_gauge("round_quorum", "The organizations whose deltas the newest round needs.", live.quorum)
     yield _build_gauge("round_roster_size", "The sites that may submit in the newest round.", live.roster_size)
     counts = {
         "uploading": live.uploading_count,

@@ -37,7 +37,11 @@ SITE_ORDERS: dict[str, Callable[[MemberStatus, SiteTotals], int]] = {
 """Sort keys that put the sites that need attention first. The name breaks ties."""
 
 ERROR_TEXTS = {
-    Reason.UNAUTHENTICATED: ("Sign in", "Run `coframe pool token`, reload, and give its output as the password."),
+    Reason.UNAUTHENTICATED: (
+        "Sign in",
+        "Run `coframe pool token`, reload, and give its output as the password. "
+        "A revoked member or a replaced key needs an administrator's invitation first.",
+    ),
     Reason.FORBIDDEN: ("Not allowed", "Use the token of an administrator or an auditor."),
     Reason.NOT_FOUND: ("No such page", "Follow one of the links above."),
 }
@@ -79,7 +83,7 @@ def _format_commands(text: str) -> str:
     return do_mark_safe(re.sub(r"`((?:coframe |pool |site |--)[^`]*)`", r"<code>\1</code>", html.escape(text)))
 
 
-def _normalize_name(name: str) -> str:
+def normalize_name(name: str) -> str:
     """Ignore the letter case, the Unicode composition and the amount of white space."""
     return " ".join(unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold()).split())
 
@@ -127,7 +131,7 @@ class Pages:
             region_sentences=[describe_regions(status.regions), *describe_round_trips(status.regions)],
         )
 
-    def render_rounds(self) -> str:
+    def render_rounds(self, withheld_revision: int | None = None) -> str:
         summaries = self._index.list_summaries()
         deltas = {
             "accepted": [(item.round, item.accepted_count) for item in summaries],
@@ -144,12 +148,20 @@ class Pages:
             build_chart("Latent scale", scale),
             build_chart("1-step error by actions", errors, caption=SAMPLE_CAPTION),
         ]
-        return self._render_template("rounds.html", summaries=summaries, charts=round_charts)
+        return self._render_template(
+            "rounds.html", summaries=summaries, charts=round_charts, withheld_revision=withheld_revision
+        )
 
-    def render_round(self, explanation: Explanation, deadline_s: float | None = None) -> str:
+    def render_round(
+        self, explanation: Explanation, deadline_s: float | None = None, withheld_revision: int | None = None
+    ) -> str:
         opened_at_s = self._index.get_opening_time(explanation.summary.round)
         return self._render_template(
-            "round.html", explanation=explanation, opened_at_s=opened_at_s, deadline_s=deadline_s
+            "round.html",
+            explanation=explanation,
+            opened_at_s=opened_at_s,
+            deadline_s=deadline_s,
+            withheld_revision=withheld_revision,
         )
 
     def render_live_round(self, live: LiveRound, contributions: Sequence[Contribution]) -> str:
@@ -173,7 +185,7 @@ class Pages:
         sites = [
             (member, totals.get(member.name, SiteTotals()))
             for member in members
-            if member.role == Role.SITE and _normalize_name(search) in _normalize_name(member.name)
+            if member.role == Role.SITE and normalize_name(search) in normalize_name(member.name)
         ]
         sites.sort(key=lambda site: (SITE_ORDERS[order](*site), site[0].name.casefold()))
         names = {member.name for member, _ in sites}
@@ -204,7 +216,9 @@ class Pages:
             "site.html",
             member=member,
             history=history,
-            missed_ranges=_list_missed_ranges(self._index.list_summaries(), history),
+            missed_ranges=_list_missed_ranges(self._index.list_summaries(), history)
+            if member.state != "invited" or history
+            else [],
             last_ended_round=open_round.number - 1,
             charts=site_charts,
             errors=errors,

@@ -20,7 +20,7 @@ from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.api.refusal_pauses import record_caller
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.metrics import render_metrics
-from coframe.node.dashboard.pages import OpenRound, Pages
+from coframe.node.dashboard.pages import OpenRound, Pages, normalize_name
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
 from coframe.node.dashboard.status import (
@@ -33,12 +33,13 @@ from coframe.node.dashboard.status import (
 )
 from coframe.node.health.node_health import fetch_health
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
-from coframe.node.rounds.progress import fetch_routing
+from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.read_tokens import verify_read_token
 from coframe.protocol.rounds import Refusal, RoundReport
+from coframe.protocol.stalls import PROGRESS_PATH, PoolProgress
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import explain_round
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
@@ -47,7 +48,7 @@ INDEX_INTERVAL_S = 10.0
 INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves the worker time for round traffic.
 ROUNDS_INDEXED_PER_PAGE = 10
 OLDER_REPORT_TIMEOUT_S = 3.0  # For a page. Such a report may be in an archive that does not answer.
-CAPACITY_CACHE_S = 5.0
+PROGRESS_CACHE_S = 5.0
 METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
@@ -68,10 +69,11 @@ class Dashboard:
         self._index = RoundIndex(runtime.data_directory / INDEX_FILE_NAME)
         self._pages = Pages(self._index, runtime.identity.pool_id, runtime.settings.node_index)
         self._page_lock = asyncio.Lock()  # However many browsers are open, a worker builds one page at a time.
-        self._capacity = 0.0, True  # When the answer expires, and the answer.
+        self._progress = 0.0, PoolProgress()  # When the answer expires, and the answer.
         self._has_room = True  # The last known value, so that a scrape that times out does not reset an alert.
         self.signed_routes = [
             Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity, ANY_STATE),
+            Route("GET", PROGRESS_PATH, ANY_ROLE, self._get_progress, ANY_STATE),
             Route("GET", STATUS_PATH, MONITORING_ROLES, self._get_status, ANY_STATE),
             Route("GET", MEMBER_STATUS_PATH, STATUS_READER_ROLES, self._list_members, ANY_STATE),
         ]
@@ -186,13 +188,20 @@ class Dashboard:
     async def _get_status(self, _: Call, caller: Member) -> PoolStatus:
         return await self._read_status(caller)
 
-    async def _has_capacity(self, _: Call, __: Member) -> bool:
+    async def _has_capacity(self, call: Call, caller: Member) -> bool:
         """Return whether the nodes that this one reaches have disk space for a round."""
-        if time.monotonic() >= self._capacity[0]:
-            self._capacity = time.monotonic() + CAPACITY_CACHE_S, self._capacity[1]
-            health = await fetch_health(self._control, self._context.runtime.settings.node_index)
-            self._capacity = self._capacity[0], health is None or health.has_capacity
-        return self._capacity[1]
+        return (await self._get_progress(call, caller)).has_capacity
+
+    async def _get_progress(self, _: Call, __: Member) -> PoolProgress:
+        if time.monotonic() >= self._progress[0]:
+            self._progress = time.monotonic() + PROGRESS_CACHE_S, self._progress[1]
+            node_index = self._context.runtime.settings.node_index
+            health, times = await asyncio.gather(
+                fetch_health(self._control, node_index), fetch_round_times(self._control, node_index)
+            )
+            stall = times.stall.remove_detail() if times and times.stall else None
+            self._progress = self._progress[0], PoolProgress(health is None or health.has_capacity, stall)
+        return self._progress[1]
 
     async def _list_members(self, _: Call, __: Member) -> list[MemberStatus]:
         await self._context.view.refresh()
@@ -248,7 +257,11 @@ class Dashboard:
         return await asyncio.to_thread(self._pages.render_overview, await self._read_status(request[CALLER_KEY]))
 
     async def _render_rounds(self, _: web.Request) -> str:
-        return await asyncio.to_thread(self._pages.render_rounds)
+        return await asyncio.to_thread(self._pages.render_rounds, await self._find_withheld_revision())
+
+    async def _find_withheld_revision(self) -> int | None:
+        head = self._context.view.state.head.number
+        return head if await self._context.ledger.log.limit_to_final(head) < head else None
 
     async def _render_round(self, request: web.Request) -> str:
         round_number = int(request.match_info["number"])
@@ -273,8 +286,8 @@ class Dashboard:
         facts = facts._replace(
             attempts=[*await asyncio.to_thread(self._index.list_refusals, round_number), *facts.attempts]
         )
-        deadline_s = report.record.deadline_ms / 1000
-        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts), deadline_s))
+        deadline_s, withheld = report.record.deadline_ms / 1000, await self._find_withheld_revision()
+        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts), deadline_s, withheld))
 
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
@@ -285,9 +298,12 @@ class Dashboard:
     async def _render_site(self, request: web.Request) -> str:
         name, state = request.query.get("name", ""), self._context.view.state
         if (member := await self._context.ledger.get_member(name)) is None:
+            members = await self._context.ledger.list_members()
+            member = next((item for item in members if normalize_name(item.name) == normalize_name(name)), None)
+        if member is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await self._context.records.get_standings(state), state)
-        open_round, errors = await self._read_open_round(name), await read_site_errors(self._context, [status])
+        open_round, errors = await self._read_open_round(member.name), await read_site_errors(self._context, [status])
         return await asyncio.to_thread(self._pages.render_site, status, open_round, errors)
 
     async def _read_open_round(self, site: str | None = None) -> OpenRound:

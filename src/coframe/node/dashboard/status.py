@@ -23,7 +23,7 @@ from coframe.node.health.node_health import fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
-from coframe.node.rounds.progress import fetch_round_times, fetch_routing
+from coframe.node.rounds.progress import RoundTimes, fetch_round_times, fetch_routing
 from coframe.node.state.blocked_openings import describe_blocked_opening
 from coframe.node.state.blocked_publications import describe_blocked_publication
 from coframe.node.state.damaged_records import describe_damage
@@ -36,7 +36,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.health import HealthView
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.pool_log import Discontinuity
-from coframe.protocol.regions import RegionStatus, assess_regions, count_signer_margin
+from coframe.protocol.regions import RegionStatus, assess_regions, count_signer_margin, describe_missing_regions
 from coframe.protocol.releases import RELEASE, get_release_order
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.signatures import Signed
@@ -60,7 +60,7 @@ from coframe.protocol.status import (
 )
 from coframe.protocol.wrong_results import WrongResult
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
-from coframe.replay.explanation import format_names, summarize_round
+from coframe.replay.explanation import format_names, has_own_base, summarize_round
 from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.clock import format_time
 
@@ -203,7 +203,7 @@ async def read_status(
     members = await _describe_members(context, report.standings if report else {}, state)
     sites = [member for member in members if member.role == Role.SITE]
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
-    summary = _summarize_last_round(report, ended_contributions, state) if report else None
+    summary = await _summarize_last_round(context, report, ended_contributions, state) if report else None
     site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     organization_count = len({site.organization.casefold() for site in sites if site.state == "active"})
@@ -234,13 +234,12 @@ async def read_status(
         notices.append(f"The pool is stalled: {failure}.")
     if (damage := await describe_damage(context.runtime.metadata, hides_sites)) is not None:
         notices.append(f"No new round opens: {damage}.")
-    notices += filter(None, [await describe_blocked_opening(context.runtime.metadata, state, settings)])
+    notices += filter(None, [await describe_blocked_opening(context.runtime.metadata, state, settings, hides_sites)])
     notices += filter(None, [await describe_blocked_publication(context.runtime.metadata, state)])
     log_state = await context.ledger.log.refresh()
     recovery = await read_recovery_status(context.runtime.metadata, context.ledger, context.records, log_state)
-    shown_recovery = recovery.replace_names((HIDDEN_SITES,)) if hides_sites else recovery
     notice_sites = {}
-    if (recovery_notice := describe_recovery(shown_recovery)) is not None:
+    if (recovery_notice := describe_recovery(recovery, hides_sites)) is not None:
         notice_sites[recovery_notice] = sorted(recovery.pending_sites)
         notices.append(recovery_notice)
     skipped_round_count = state.ended_round_number - state.head.round_number
@@ -272,6 +271,16 @@ async def read_status(
     signing_nodes = [node.index for node in nodes if node.is_available and node.has_certified_key]
     if len(set(node_regions)) > 1:
         failure_limit = min(failure_limit, count_signer_margin(node_regions, signing_nodes))
+    times = await fetch_round_times(control, context.runtime.settings.node_index)
+    times = times if times is not None and times.round_number == state.round_number else None
+    stall = times.stall if times is not None else None
+    has_threshold = context.runtime.keys.trust_root.region_threshold > 1
+    missing_regions = describe_missing_regions(node_regions, signing_nodes) if has_threshold else None
+    if stall is not None:
+        stall = stall.remove_detail() if hides_sites else stall
+        notices.insert(0, stall.description)
+    elif missing_regions and not any(node.is_down and node.is_restarting for node in nodes):
+        notices.insert(0, f"No round opens or ends: {missing_regions}.")
     if announcement is not None:  # The sites need one node that they know.
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
     blobs, spare_count = context.runtime.blobs, None
@@ -285,7 +294,7 @@ async def read_status(
     live_round = None
     if state.record is not None:
         contributions = ended_contributions if state.phase == "ended" else live_contributions
-        live_round = await _find_record(_read_live_round(context, control, state, state.record, report, contributions))
+        live_round = await _find_record(_read_live_round(context, times, state, state.record, report, contributions))
         if live_round is None:
             may_lack_records = True
             notices.append(f"The roster of round {state.round_number} is lost, so that round is not shown.")
@@ -315,13 +324,15 @@ async def read_status(
         format_version=config.version if config else None,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
         site_errors=summarize_site_errors(site_errors, enrolled_names),
-        recovery=recovery.replace_names(()) if hides_sites else recovery,
+        recovery=recovery.remove_names() if hides_sites else recovery,
         wrong_results=wrong_results,
         regions=[
             replace(region, round_trips_ms=_measure_round_trips(blobs.peers.health.view, region, node_regions))
             for region in assess_regions(node_regions, signing_nodes, durability.tolerated_failure_count)
         ],
         notice_sites={} if hides_sites else notice_sites | model_notices,
+        stall=stall,
+        withheld_revision=state.head.number if state.head.number > head.number else None,
     )
 
 
@@ -436,10 +447,13 @@ def _list_ended_contributions(report: RoundReport, pending_attempts: Sequence[Re
     return list({item.site: item for item in items}.values())
 
 
-def _summarize_last_round(
-    report: RoundReport, contributions: Sequence[Contribution], state: RoundState
+async def _summarize_last_round(
+    context: ApiContext, report: RoundReport, contributions: Sequence[Contribution], state: RoundState
 ) -> RoundSummary:
-    summary, head = summarize_round(report, contributions), state.head
+    base = (
+        await _find_record(context.ledger.get_revision(report.record.base_revision)) if has_own_base(report) else None
+    )
+    summary, head = summarize_round(report, contributions, base.version if base else None), state.head
     if summary.skip_reason == Reason.ROUND_LOST and head.round_number == summary.round:  # Its report has no revision.
         return replace(summary, revision=head.number, base_revision=head.base_revision)
     return summary
@@ -447,7 +461,7 @@ def _summarize_last_round(
 
 async def _read_live_round(
     context: ApiContext,
-    control: ControlClient,
+    times: RoundTimes | None,
     state: RoundState,
     record: RoundRecord,
     latest_report: RoundReport | None,
@@ -459,9 +473,8 @@ async def _read_live_round(
     stored_roster = await context.records.get_roster((report.record if report else record).roster)
     roster, affiliations = stored_roster.public_keys, stored_roster.affiliations or {}
     accepted = [item.site for item in contributions if item.outcome in ("accepted", "damped", "unused")]
-    times = await fetch_round_times(control, context.runtime.settings.node_index)
     closes_at_ms = closes_by_ms = next_opening_at_ms = None
-    if times is not None and times.round_number == record.round_number:
+    if times is not None:
         closes_at_ms, closes_by_ms = times.closes_at_ms, times.closes_by_ms
         next_opening_at_ms = times.next_opening_at_ms
     age_s = time.time() - state.opened_at_ms / 1000

@@ -15,7 +15,7 @@ from coframe.node.state.records import Records
 from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.witnesses import MissingPromises, choose_witnesses, get_witness_name, needs_retired_witness
-from coframe.replay.explanation import format_names
+from coframe.replay.explanation import MAX_LISTED_NAMES, format_names
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
@@ -51,8 +51,16 @@ def _add_missing(status: RecoveryStatus, missing: MissingPromises | None, counte
     enrolled_ids = {counter.enrollments.get_current_id(item.name) for item in counter.members if not item.is_revoked}
     pending_names = tuple(sorted(set(map(get_witness_name, missing.witness_ids))))
     administrator_names = {member.name for member in counter.members if member.role is Role.ADMINISTRATOR}
+    awaited_ids = set(missing.witness_ids)
+    groups = {
+        tuple(map(get_witness_name, pending_ids))
+        for change in counter.changes
+        for group in change.witnesses.list_groups()
+        if len(pending_ids := sorted(awaited_ids.intersection(group))) > 1
+    }
     return replace(
         status,
+        pending_groups=tuple(sorted(groups)),
         missing_site_count=missing.site_count,
         pending_sites=pending_names,
         retired_sites=tuple(sorted(set(map(get_witness_name, set(missing.witness_ids) - enrolled_ids)))),
@@ -115,7 +123,21 @@ async def _add_missing_acknowledgments(
     return status
 
 
-def describe_recovery(status: RecoveryStatus) -> str | None:
+def _describe_pending_sites(status: RecoveryStatus, hides_sites: bool) -> str:
+    kind = "members" if status.has_pending_administrator else "sites"
+    count = f"{'at least ' * bool(status.pending_groups)}{status.missing_site_count}"
+    if hides_sites:
+        sites = f"{count} more of its {kind}, whose names an administrator can see"
+    else:
+        sites = f"{count} more of these {kind}: {format_names(status.pending_sites) or 'none is left'}"
+    if not status.pending_groups:
+        return sites
+    rule = "only with all its sites" if status.state == "recovering" else "once, with any of its sites"
+    groups = "; ".join(map(format_names, status.pending_groups[:MAX_LISTED_NAMES]))
+    return f"{sites}. An organization counts {rule}" + ("" if hides_sites else f" ({groups})")
+
+
+def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str | None:
     """Return for whom the pool waits and what to do, or None if it is serving."""
     if status.state == "serving":
         return None
@@ -134,11 +156,11 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."
-    kind = "members" if status.has_pending_administrator else "sites"
-    sites = f"{status.missing_site_count} more of these {kind}: {format_names(status.pending_sites) or 'none is left'}"
+    sites = _describe_pending_sites(status, hides_sites)
     if status.unconfirmed_senders:
+        senders = "some sites" if hides_sites else format_names(status.unconfirmed_senders)
         return (
-            f"The pool is read-only, since only {format_names(status.unconfirmed_senders)} sent revision "
+            f"The pool is read-only, since only {senders} sent revision "
             f"{status.head_revision}, which a stolen disk of a release before 0.5.0 could sign. It waits for {sites}. "
             "If the revision is genuine, start the nodes from the disks that have it, or keep it with `coframe pool "
             "reconcile --abandon-sites`. Otherwise run `coframe pool revoke` for each sender."
@@ -156,9 +178,9 @@ def describe_recovery(status: RecoveryStatus) -> str | None:
     if status.state == "recovering" and status.awaits_all_members:
         remedy += "; an invited member must run `coframe site join`, and an administrator `coframe pool reconcile`"
     if status.retired_sites:
+        names = "some of them" if hides_sites else format_names(status.retired_sites)
         remedy += (
-            f". For {format_names(status.retired_sites)}, that is the daemon with the revoked or replaced key, which "
-            "can do nothing else with it"
+            f". For {names}, that is the daemon with the revoked or replaced key, which can do nothing else with it"
         )
     last_resort = f"Only if they are gone for good, run `coframe pool reconcile --abandon-sites`, which {loss}."
     return f"{cause}. {remedy}. {last_resort}"

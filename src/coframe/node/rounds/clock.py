@@ -33,6 +33,7 @@ class RoundClock:
         self._peers = peers
         self._is_running = True
         self._updated_at = time.monotonic()
+        self.running_at = self._updated_at  # When the time last advanced.
         self._known_losses = dict(peers.lost_at)
         self._known_slow_nodes: set[int] = set()
         self._storage_failed_at: dict[int, float] = {}
@@ -47,6 +48,7 @@ class RoundClock:
         # After a pause of this process, only the peers know whether the pool worked in the meantime.
         if self._is_running and elapsed_s < FAILURE_TIMEOUT_S:
             self._time_s += elapsed_s * self._peers.clock_rates.correction_factor
+            self.running_at = self._updated_at
         else:
             self._timer.record_disturbance(self._time_s)
         return self._time_s

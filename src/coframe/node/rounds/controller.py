@@ -55,10 +55,16 @@ class Controller:
         self._timeouts = timeouts
         self._wakeups = wakeups
         self._due_since: dict[str, float] = {}
+        self.last_error: str | None = None  # Of an attempt to leave the current state.
+
+    def get_sealing_time(self) -> float | None:
+        """Return the monotonic time since which the closed round has had every verdict."""
+        return self._due_since.get("seal")
 
     async def run(self) -> None:
         while True:
             self._due_since.clear()
+            self.last_error = None
             # An attempt that a slow node is still making ends as soon as another node has made the transition.
             await run_until_first(self._advance_state(self._view.state), self._wait_for_transition(self._view.state))
 
@@ -86,6 +92,7 @@ class Controller:
                     if self._should_attempt("unreadable", self._lacks_inputs(state.round_number), delay_s):
                         await self._adopt_state(await self._ledger.close_round(state, UNREADABLE_INPUTS_ABORT))
             except (CoframeError, OSError) as error:
+                self.last_error = str(error)
                 logger.warning("transition_failed", round=state.round_number, phase=state.phase, error=str(error))
             if self._view.state is state:
                 await self._wakeups.wait_for_change(TICK_S)
@@ -107,6 +114,8 @@ class Controller:
                     reach_crash_point(CrashPoint.AFTER_ROUND_CLOSED)
                 await self._adopt_state(closed)
             return
+        if not table.pending:
+            self._due_since.setdefault("seal", time.monotonic())
         is_contended = any(
             item.is_publishing and not item.is_stalled for item in self._peers.get_healthy_nodes().values()
         )

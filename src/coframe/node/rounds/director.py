@@ -75,6 +75,11 @@ class ResultDirector:
         self._wrong_copiers: set[tuple[int, str]] = set()
         self._changes = Notifier()
         self.failures = Notifier()
+        self.last_error: str | None = None  # Of a request for a result or a copy.
+
+    @property
+    def is_disputed(self) -> bool:
+        return self._tally.is_disputed
 
     async def collect_result(self) -> SignedEnding:
         try:
@@ -183,6 +188,7 @@ class ResultDirector:
             reply = await self._call_node(node_index, RESULT_PATH, ResultReply, plan)
             reply.ending.verify(self._keys.trust_root, 1)
         except CoframeError as error:
+            self.last_error = f"node {node_index}: {error}"
             logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
         region, now = self._checkers.get_region(node_index), time.monotonic()
@@ -213,6 +219,7 @@ class ResultDirector:
         try:
             reply = await self._call_node(node_index, COPY_PATH, CopyReply, request)
         except CoframeError as error:
+            self.last_error = f"node {node_index}: {error}"
             logger.info("result_not_copied", failed_node=node_index, round=self._plan.round_number, error=str(error))
             await asyncio.sleep(MIN_LAG_S)
             del self._copies[key]

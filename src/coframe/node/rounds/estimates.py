@@ -15,7 +15,8 @@ def estimate_round_times(state: RoundState, active: ActiveRound | None, opening_
     if opening_delay_s is not None and closing_s is not None:
         opening_delay_s = max(opening_delay_s, closing_s)
     opening_delay_s = opening_delay_s or None  # An opening that is due already may be blocked.
-    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, latest_closing_s, opening_delay_s)))
+    closes_at_ms, closes_by_ms, next_opening_at_ms = map(_convert_delay, (closing_s, latest_closing_s, opening_delay_s))
+    return RoundTimes(state.round_number, closes_at_ms, closes_by_ms, next_opening_at_ms)
 
 
 def _convert_delay(delay_s: float | None) -> int | None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -41,6 +42,7 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 FIRST_SITES_CAUSE = "too few upgraded sites are running to confirm the revision that the earlier release stored"
 RETIRED_WITNESS_CAUSE = "no revision can become final until revoked or reissued sites have stored their replacement"
+WITHHELD_REVISION_CAUSE = "the newest revision is withheld until enough sites have stored the pool's log"
 FULL_POOL_REMEDY = "Add disk space, or set storage.archive_url or storage.retention_round_count in each node.toml"
 
 logger = structlog.get_logger()
@@ -70,6 +72,9 @@ class Opener:
         self._sites: dict[str, Member] = {}
         self._organization_count = 0
         self._blocking_cause: str | None = None
+        self._allowed_at = time.monotonic()  # When ``last_round``, or a new pool's members, last changed.
+        self.unmet_condition: str | None = None  # Why ``is_due`` last returned False, unless for the schedule.
+        self.damage: str | None = None  # As ``open_round`` last found it.
 
     async def run(self) -> None:
         await run_until_first(
@@ -82,6 +87,8 @@ class Opener:
 
     async def _follow_settings(self) -> None:
         async for _, values in self._ledger.watch_settings():
+            if values and self._settings is not None and values[-1].last_round != self._settings.last_round:
+                self._allowed_at = time.monotonic()
             self._settings = values[-1] if values else self._settings
             self._notify()
 
@@ -90,6 +97,8 @@ class Opener:
             current = self._sites | {member.name: member for member in members}
             self._sites = {name: member for name, member in current.items() if member.is_active_site}
             self._organization_count = count_organizations(self._sites.values())
+            if self._view.state.round_number == 0:
+                self._allowed_at = time.monotonic()
             self._notify()
 
     async def _follow_finality(self) -> None:
@@ -122,6 +131,16 @@ class Opener:
             return None
         return compute_opening_delay_s(policy, self._view.round_age_s) if state.opened_at_ms else 0.0
 
+    async def measure_overdue_time(self) -> float:
+        """Return the seconds since the schedule has allowed the next opening. A new pool first awaits its quorum."""
+        if (settings := self._settings) is None or await self.get_opening_delay() != 0:
+            return 0.0
+        policy, view = (await self._records.get_config(settings.config)).rounds, self._view
+        if view.state.round_number == 0 and self._organization_count < policy.quorum:
+            return 0.0
+        allowed_s = time.monotonic() - self._allowed_at
+        return min(allowed_s, view.round_age_s - policy.interval_ms / 1000) if view.state.opened_at_ms else allowed_s
+
     async def is_due(self) -> bool:
         """Return whether this node's copies of the settings and members let the next round open now."""
         if (settings := self._settings) is None:
@@ -129,6 +148,7 @@ class Opener:
         if (delay_s := await self.get_opening_delay()) is None:
             return self._report_blocking_cause(f"the administrator allows no round after {settings.last_round}")
         if self._ledger.log.state.final_revision < self._view.state.head.number:
+            self.unmet_condition = WITHHELD_REVISION_CAUSE
             return False  # The record would name a revision that a recovery could still abandon.
         config = await self._records.get_config(settings.config)
         if not (round_format := get_round_format(config.version)).is_trainable:
@@ -144,21 +164,27 @@ class Opener:
             is_full = self._peers.is_full
             cause = f"{node_count} nodes have capacity for a round; {self._peers.majority} are needed"
             return self._report_blocking_cause(f"{cause}. {FULL_POOL_REMEDY}" if is_full else cause, is_full)
+        self.unmet_condition = None
         return delay_s == 0
 
     def _report_blocking_cause(self, cause: str, is_error: bool = False) -> bool:
+        self.unmet_condition = cause
+        self._log_blocking_cause(cause, is_error)
+        return False
+
+    def _log_blocking_cause(self, cause: str, is_error: bool) -> None:
         if cause != self._blocking_cause:
             logger.log(logging.ERROR if is_error else logging.INFO, "round_not_opened", cause=cause)
         self._blocking_cause = cause
-        return False
 
     async def open_round(self, state: RoundState) -> RoundState | None:
         """Return the new state, or None if this attempt did not open the round."""
         settings, round_number = self._settings, state.round_number + 1
         if settings is None:
             return None
-        if (damage := await describe_damage(self._runtime.metadata)) is not None:
-            self._report_blocking_cause(damage, is_error=True)
+        self.damage = await describe_damage(self._runtime.metadata)
+        if self.damage is not None:
+            self._log_blocking_cause(self.damage, is_error=True)
             return None
         config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
         membership_version = await self._ledger.get_membership_version()
@@ -166,7 +192,7 @@ class Opener:
             inputs = await self._builder.inputs.read_inputs(state, settings)
         except UnauthorizedChangeError as error:
             if await record_blocked_opening(self._runtime.metadata, state, settings, str(error)):
-                self._report_blocking_cause(describe_unauthorized_state(str(error)), is_error=True)
+                self._log_blocking_cause(describe_unauthorized_state(str(error)), is_error=True)
             raise
         roster = await self._builder.build_roster(state, settings, inputs.members)
         writes: list[Awaitable[object]] = [self._records.store_bytes(inputs.proof)] if inputs.proof else []

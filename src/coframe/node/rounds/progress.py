@@ -10,6 +10,7 @@ from coframe.node.control import ControlClient
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.health import HealthView
+from coframe.protocol.stalls import Stall
 
 ROUND_TIMES_PATH = "/round-times"
 ROUTING_PATH = "/routing"
@@ -25,6 +26,7 @@ class RoundTimes(Message, frozen=True):
     closes_at_ms: Count | None  # Unless every site has a verdict sooner. None if the round is not open.
     closes_by_ms: Count | None  # The same with the largest credit for the time that the nodes cost a site.
     next_opening_at_ms: Count | None  # None if the pool is paused, or if no schedule delays the opening.
+    stall: Stall | None = None
 
 
 class Routing(Message, frozen=True):

@@ -39,11 +39,15 @@ class Publisher:
     ) -> None:
         self._metadata, self._ledger, self._records, self._keys = metadata, ledger, records, keys
         self._control, self._peers, self._checkers = control, peers, checkers
+        self.director: ResultDirector | None = None  # Of the attempt in progress.
 
     async def end_round(self, state: RoundState, active: ActiveRound) -> RoundState | None:
         """Publish or skip the closed round. Return the new state, or None if another attempt won."""
         times = StageTimes()
-        signed = await times.measure_stage("agreement_s", self._collect_result(active))
+        try:
+            signed = await times.measure_stage("agreement_s", self._collect_result(active))
+        finally:
+            self.director = None
         result, revision = signed.result.message, signed.get_revision()
         messages: list[Signed[Any] | None] = [signed.result, signed.revision, signed.claim]
         commit = commit_ending(self._ledger, state, signed.remove_signatures(), messages)
@@ -69,6 +73,7 @@ class Publisher:
         while True:
             plan = Plan(round_number, (), self._keys.data_key.version, lost_sites)
             director = ResultDirector(self._control, self._peers, self._checkers, self._keys, active, plan)
+            self.director = director
             result: SignedEnding | tuple[str, ...] = await run_until_first(
                 director.collect_result(), self._wait_for_other_lost_sites(director, active, plan)
             )

@@ -28,9 +28,12 @@ async def record_blocked_opening(store: MetadataStore, state: RoundState, settin
     return await store.get(BLOCKED_OPENING_KEY) == value or await store.transact(expected, {BLOCKED_OPENING_KEY: value})
 
 
-async def describe_blocked_opening(store: MetadataStore, state: RoundState, settings: PoolSettings) -> str | None:
+async def describe_blocked_opening(
+    store: MetadataStore, state: RoundState, settings: PoolSettings, hides_sites: bool
+) -> str | None:
     if state.phase != "ended" or (value := await store.get(BLOCKED_OPENING_KEY)) is None:
         return None
     blocked = decode_message(value, BlockedOpening)
     is_current = (blocked.round_number, blocked.settings) == (state.round_number, settings)
-    return describe_unauthorized_state(blocked.cause) if is_current else None
+    cause = "the members or the settings lack their signed requests" if hides_sites else blocked.cause
+    return describe_unauthorized_state(cause) if is_current else None

@@ -55,6 +55,11 @@ class RoundView:
         return min(max(wall_age_s, now - self.round_seen_at - self._clock_excess_s), self.max_round_age_s)
 
     @property
+    def state_age_s(self) -> float:
+        """The time since this process first saw ``state``."""
+        return time.monotonic() - self._changed_at
+
+    @property
     def max_round_age_s(self) -> float:
         """An upper bound of ``round_age_s`` that rests on no wall clock. It may be infinite."""
         return time.monotonic() - max(self._round_unseen_at, self._get_unseen_time(*self._majority_unseen_at))

@@ -42,6 +42,7 @@ from coframe.node.rounds.reducer import Reducer
 from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
+from coframe.node.rounds.stalls import StallFinder
 from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH
 from coframe.node.rounds.timeouts import TIMEOUTS_PATH, TimeoutRecorder
 from coframe.node.runtime import NodeRuntime, open_runtime
@@ -94,6 +95,9 @@ class CoreWorker:
         timeouts = TimeoutRecorder(runtime.keys, control, ledger, records, self.peers, self._follower)
         self._controller = Controller(
             ledger, view, self.peers, self._follower, self._opener, publisher, timeouts, wakeups
+        )
+        self._stalls = StallFinder(
+            runtime.keys, ledger, view, self.peers, self._follower, self._opener, publisher, self._controller
         )
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
@@ -198,8 +202,11 @@ class CoreWorker:
             active.clock.record_storage_failure(report.node_index)
 
     async def _handle_round_times(self, _: web.Request) -> web.Response:
-        opening_delay_s = await self._opener.get_opening_delay()
-        return build_reply(estimate_round_times(self._view.state, self._follower.active, opening_delay_s))
+        stall, opening_delay_s = await self._stalls.find_stall(), await self._opener.get_opening_delay()
+        if stall is not None or self._stalls.describe_missing_regions():
+            opening_delay_s = None  # The schedule does not decide the opening.
+        times = estimate_round_times(self._view.state, self._follower.active, opening_delay_s)
+        return build_reply(replace(times, stall=stall))
 
     def _build_routing(self) -> Routing:
         node_index, active = self.peers.node_index, self._follower.active

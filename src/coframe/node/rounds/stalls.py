@@ -1,0 +1,111 @@
+"""Finds a round that is due and has not opened or ended, with the cause that this node last met.
+
+The schedule alone decides whether a round is overdue, so a transition that hangs without an error is reported too.
+See journal/stalled-rounds.md.
+"""
+
+import time
+from typing import NamedTuple
+
+from coframe.concurrency.timing import FAILOVER_S
+from coframe.node.keys.node_keys import NodeKeys
+from coframe.node.rounds.active_round import ActiveRound, RoundFollower
+from coframe.node.rounds.controller import Controller
+from coframe.node.rounds.opener import Opener
+from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.publisher import Publisher
+from coframe.node.state.ledger import Ledger
+from coframe.node.state.round_view import RoundView
+from coframe.protocol.regions import describe_missing_regions
+from coframe.protocol.stalls import Stall
+
+STALL_GRACE_S = 2 * FAILOVER_S  # A shorter delay is part of a failover.
+UNKNOWN_CAUSE = "no attempt has failed or finished. Check the nodes' disks and links, and restart a node that hangs"
+
+
+class StallCause(NamedTuple):
+    text: str
+    detail: str | None = None
+
+
+class StallFinder(NamedTuple):
+    keys: NodeKeys
+    ledger: Ledger
+    view: RoundView
+    peers: Peers
+    follower: RoundFollower
+    opener: Opener
+    publisher: Publisher
+    controller: Controller
+
+    async def find_stall(self) -> Stall | None:
+        opening_overdue_s = await self.opener.measure_overdue_time()
+        state, active = self.view.state, self.follower.active
+        if state.phase == "ended":
+            if (overdue_s := min(opening_overdue_s, self.view.state_age_s)) < STALL_GRACE_S:
+                return None
+            return Stall(state.round_number + 1, "open", int(overdue_s), *self._find_opening_cause())
+        active = active if active is not None and active.record == state.record else None
+        if (overdue_s := self._measure_overdue_end(active)) < STALL_GRACE_S:
+            return None
+        return Stall(state.round_number, "end", int(overdue_s), *self._find_ending_cause(active))
+
+    def _measure_overdue_end(self, active: ActiveRound | None) -> float:
+        """Return the seconds since the round had to end. A resumed outage does not count: it moves the schedule."""
+        view, now = self.view, time.monotonic()
+        if active is None:
+            return min(view.round_age_s - view.state.require_record().deadline_ms / 1000, view.state_age_s)
+        budget = active.timer.budget
+        delays_s = [
+            active.clock.get_time() - budget.total_ms / 1000,
+            min(view.round_age_s - budget.deadline_ms / 1000, now - active.clock.running_at),
+        ]
+        if (sealed_at := self.controller.get_sealing_time()) is not None:
+            delays_s.append(now - sealed_at - budget.publication_ms / 1000)
+        if view.state.phase == "closed" and self.describe_missing_regions():
+            delays_s.append(view.state_age_s)
+        return max(delays_s)
+
+    def describe_missing_regions(self) -> str | None:
+        if self.keys.trust_root.region_threshold == 1:
+            return None
+        signing_nodes = [index for index, item in self.peers.get_available_nodes().items() if item.has_certified_key]
+        return describe_missing_regions(self.keys.list_regions(), signing_nodes)
+
+    def _find_common_cause(self) -> StallCause | None:
+        if not self.ledger.log.state.is_serving:
+            return StallCause("the pool is read-only until its recovery ends")
+        if (node_count := len(self.peers.get_available_nodes())) < self.peers.majority:
+            return StallCause(f"{node_count} nodes are available, and {self.peers.majority} are needed")
+        if cause := self.describe_missing_regions():
+            return StallCause(cause)
+        return None
+
+    def _find_last_error(self) -> StallCause:
+        if (error := self.controller.last_error) is None:
+            return StallCause(UNKNOWN_CAUSE)
+        return StallCause(f"the last attempt of node {self.peers.node_index} failed", error)
+
+    def _find_opening_cause(self) -> StallCause:
+        if cause := self._find_common_cause():
+            return cause
+        if self.opener.unmet_condition is not None:
+            return StallCause(self.opener.unmet_condition)
+        if self.opener.damage is not None:
+            return StallCause("a metadata record is damaged")
+        return self._find_last_error()
+
+    def _find_ending_cause(self, active: ActiveRound | None) -> StallCause:
+        if cause := self._find_common_cause():
+            return cause
+        if active is None:
+            return StallCause("its inputs are not loaded. See `round_preparation_failed` in the nodes' logs")
+        if time.monotonic() - active.clock.running_at > FAILOVER_S:
+            return StallCause("its clock stands still, since no majority of the nodes can store what the sites send")
+        if self.publisher.director is not None and (error := self.publisher.director.last_error) is not None:
+            return StallCause("the nodes fail to compute or store its result", error)
+        if self.publisher.director is not None and self.publisher.director.is_disputed:
+            return StallCause("the nodes have computed different results. Start a third region, or abort the round")
+        if self.controller.last_error is None and (pending_count := len(active.table.pending)):
+            return StallCause(f"the nodes have no verdict for {pending_count} of its deltas. See their logs")
+        return self._find_last_error()

@@ -1,0 +1,75 @@
+"""When a round counts as overdue, and which cause is given."""
+
+import time
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from coframe.node.rounds.stalls import UNKNOWN_CAUSE, StallFinder
+from coframe.protocol.round_budget import RoundBudget
+
+BUDGET = RoundBudget(600_000, 0, 60_000, 15_000, 15_000)
+
+
+def build_finder(phase: str, age_s: float = 100, clock_s: float = 100, overdue_s: float = 0) -> StallFinder:
+    record = Mock(deadline_ms=BUDGET.deadline_ms)
+    state = Mock(phase=phase, round_number=7, record=record, require_record=lambda: record)
+    clock = Mock(get_time=lambda: clock_s, running_at=time.monotonic())
+    return StallFinder(
+        Mock(trust_root=Mock(region_threshold=1)),
+        Mock(),
+        Mock(state=state, round_age_s=age_s, state_age_s=age_s),
+        Mock(node_index=0, majority=1, get_available_nodes=lambda: {0: Mock()}),
+        Mock(active=Mock(record=record, clock=clock, timer=Mock(budget=BUDGET), table=Mock(pending=[]))),
+        Mock(measure_overdue_time=AsyncMock(return_value=overdue_s), unmet_condition=None, damage=None),
+        Mock(director=None),
+        Mock(last_error=None, get_sealing_time=lambda: None),
+    )
+
+
+@pytest.mark.parametrize(
+    "finder",
+    [("ended", 100, 0, 9), ("ended", 1, 0, 500), ("open", 100, 100), ("open", 5000, 100), ("closed", 680, 680)],
+    ids=["failover", "late_end", "open", "after_outage", "within_budget"],
+)
+async def test_round_on_schedule_is_no_stall(finder):
+    assert await build_finder(*finder).find_stall() is None
+
+
+async def test_opening_that_hangs_without_an_error_is_a_stall():
+    stall = await build_finder("ended", overdue_s=30).find_stall()
+    assert (stall.round_number, stall.transition, stall.overdue_s, stall.cause) == (8, "open", 30, UNKNOWN_CAUSE)
+
+
+async def test_error_of_the_controller_is_only_in_the_detail():
+    finder = build_finder("ended", overdue_s=30)
+    finder.controller.last_error = "the key of 'north' is unknown"
+    stall = await finder.find_stall()
+    assert "north" in stall.description and "north" not in stall.remove_detail().description
+
+
+async def test_sealed_round_is_overdue_before_its_deadline():
+    finder = build_finder("closed")
+    finder.controller.get_sealing_time = lambda: time.monotonic() - 60
+    finder = finder._replace(publisher=Mock(director=Mock(last_error="node 1: no space left")))
+    assert (await finder.find_stall()).description == (
+        "Round 7 is overdue to end: the nodes fail to compute or store its result (node 1: no space left)."
+    )
+
+
+async def test_stopped_clock_is_a_stall_after_the_deadline():
+    finder = build_finder("open", age_s=700)
+    finder.follower.active.clock.running_at -= 600
+    assert "its clock stands still" in (await finder.find_stall()).cause
+
+
+async def test_round_without_inputs_is_a_stall_after_the_deadline():
+    finder = build_finder("open", age_s=700)
+    finder.follower.active = None
+    assert "inputs are not loaded" in (await finder.find_stall()).cause
+
+
+async def test_deltas_without_verdicts_are_counted_after_the_budget():
+    finder = build_finder("closed", 800, 800)
+    finder.follower.active.table.pending = ["north", "south"]
+    assert "no verdict for 2 of its deltas" in (await finder.find_stall()).cause
