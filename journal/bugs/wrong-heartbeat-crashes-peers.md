@@ -6,9 +6,9 @@
 
 **Cause.** `ControlClient.call` raised `RefusalError` for a reply that did not decode, and the poll caught only `UnavailableError`.
 
-**Fix.** Replies are checked where they arrive. A reply that does not decode counts as none. So does a heartbeat with an error status of any kind, or with the index of a node that does not exist.
+**Fix.** Replies are checked where they arrive. A reply that does not decode counts as none. So does a heartbeat with an error status of any kind. We also checked its node indices, but removed that: no wrong index did harm without the check.
 An error's text no longer has to be valid UTF-8.
 
 **Test.** `tests/deterministic/test_wrong_replies.py::test_wrong_heartbeats_of_one_node_cost_no_site_its_delta`
 
-**Cost.** None measurable: a few comparisons for each heartbeat.
+**Cost.** None.

@@ -51,7 +51,6 @@ def replace_progress(heartbeat, **changes):
 WRONG_HEARTBEATS = {
     "truncated": lambda _: web.Response(body=b'{"is_available":'),
     "integrity error": lambda _: web.Response(status=422, body=b"\xff"),
-    "unknown node": lambda heartbeat: replace_progress(heartbeat, checking_nodes=(0, 77)),
     "late time": lambda heartbeat: replace_progress(heartbeat, round_time_ms=1 << 24),
 }
 

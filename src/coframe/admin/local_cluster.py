@@ -26,8 +26,10 @@ from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.keys.key_files import is_awaiting_certificate, read_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import is_listed, read_node_set, read_settings, read_settings_file
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
+from coframe.protocol.rounds import Refusal
 
 NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025
@@ -203,10 +205,11 @@ class LocalCluster:
 
     async def _find_ready_nodes(self, session: aiohttp.ClientSession, node_indices: set[int]) -> set[int]:
         async def is_node_ready(node_index: int) -> bool:
-            with suppress(aiohttp.ClientError, OSError):
+            with suppress(aiohttp.ClientError, OSError, RefusalError):
                 url = f"{self.settings.get_api_url(node_index)}/ready"
                 async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
-                    return response.ok
+                    # A node that lacks only a certified key is ready for ``certify_nodes``.
+                    return response.ok or decode_message(await response.read(), Refusal).reason is Reason.NODE_BUSY
             return False
 
         results = await asyncio.gather(*map(is_node_ready, node_indices))

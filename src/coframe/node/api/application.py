@@ -171,10 +171,13 @@ def create_application(
         guard.record_request(request)
         await request_slots.wait_for_probe_slot()
         context.view.require_contact()
+        if context.transfers.should_shed_sites:
+            raise UnavailableError("this node's blob volume is hung")
         with suppress(TimeoutError):
             async with asyncio.timeout(ALARM_CHECK_TIMEOUT_S):
                 if (failure := await context.runtime.metadata.find_write_failure()) is not None:
                     raise UnavailableError(failure)
+        context.runtime.keys.require_certified_key()  # Last, and the only `node_busy`: the node is otherwise ready.
         return web.Response(text="ready\n")
 
     async def add_request_digest(request: web.Request, response: web.StreamResponse) -> None:

@@ -36,6 +36,7 @@ class Router:
         self._header = ""
         self._checking_header = ""
         self._deficits: tuple[int, ...] = ()
+        self.is_avoided = False  # The pool gives this node no work. It also gives none without a core worker.
 
     async def add_header(self, _: web.Request, response: web.StreamResponse) -> None:
         if self._header:
@@ -58,6 +59,7 @@ class Router:
             if routing.health is not None:
                 self._health.adopt_view(routing.health)
             self._header = format_node_indices(routing.slow_nodes + routing.lost_nodes)
+            self.is_avoided = routing.health is None or self._settings.node_index in routing.slow_nodes
             view = self._health.view
             self._checking_header = format_node_indices(view.checking_nodes if has_distant_regions(view) else ())
             self._deficits = routing.deficits

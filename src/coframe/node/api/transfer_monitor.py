@@ -90,7 +90,16 @@ class _SiteDelay:
 class TransferMonitor:
     """Runs in each API worker, and reports to the controllers of all nodes."""
 
-    def __init__(self, control: ControlClient, settings: NodeSettings, worker_index: int, health: PeerHealth) -> None:
+    def __init__(
+        self,
+        control: ControlClient,
+        settings: NodeSettings,
+        worker_index: int,
+        health: PeerHealth,
+        is_avoided: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._is_avoided = is_avoided
+        self.should_shed_sites = False  # The volume is hung, and the other nodes can serve the sites.
         self._health = health
         self._sender = ReportSender(control, health)
         self._settings = settings
@@ -147,6 +156,7 @@ class TransferMonitor:
             self._adopt_round(view.state.round_number)
             is_volume_hung = hang_detector.detect_hang()
             self._has_failed |= is_volume_hung
+            self.should_shed_sites = is_volume_hung and self._is_avoided()
             # The node's core worker takes silence for a stall, so it also gets the reports of an idle worker.
             is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
             active_at = now if is_active or self._health.unreported_suspicions else active_at
@@ -158,7 +168,8 @@ class TransferMonitor:
                 for transfer in site.transfers:
                     # This process was saturated or paused for as long as its timer was late.
                     transfer.waits.add_interval(max(due_at, transfer.started_at), now)
-                    if transfer.body is None or transfer.body.idle_s == 0:
+                    # Behind a load balancer, only the idle timeout moves a site to another node.
+                    if (transfer.body is None or transfer.body.idle_s == 0) and not self.should_shed_sites:
                         transfer.interim_replies.send_if_due(now)
             report = WorkerReport(
                 node_index,

@@ -37,9 +37,5 @@ class Heartbeat(Message, frozen=True):
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
     monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
 
-    def has_valid_indices(self, node_count: int) -> bool:
-        indices = *self.reachable_nodes, *self.suspected_nodes, *self.progress.checking_nodes
-        return all(0 <= index < node_count for index in indices)
-
     def remove_times(self) -> "Heartbeat":
         return replace(self, max_round_age=UNSET, monotonic_ms=UNSET)

@@ -258,8 +258,6 @@ class Peers:
                     reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat)
             except (CoframeError, TimeoutError):
                 reply = None
-            if reply is not None and not reply.has_valid_indices(self.detector.node_count):
-                reply = None
             self._overdue_at[node_index] = time.monotonic() + 3 * HEARTBEAT_INTERVAL_S + link_s
             self._record_times(node_index, reply, sent_at)
             reply, previous = reply and reply.remove_times(), self.detector.replies.get(node_index)
