@@ -63,9 +63,7 @@ async def test_node_without_a_certified_key_is_not_ready(tmp_path, monkeypatch):
     [(Routing(), 503), (Routing((0,), health=Mock()), 503), (Routing(health=Mock()), 200)],
     ids=["silent core worker", "excluded", "needed"],
 )
-async def test_node_with_a_hung_volume_is_ready_only_if_the_pool_needs_it(
-    tmp_path, monkeypatch, reply, expected_status
-):
+async def test_node_with_a_hung_volume_is_ready_only_if_it_is_needed(tmp_path, monkeypatch, reply, expected_status):
     monkeypatch.setattr(routing, "fetch_routing", fetch_routing := AsyncMock(return_value=reply))
     monkeypatch.setattr(routing, "has_distant_regions", lambda _: False)
     monkeypatch.setattr(transfer_monitor._HangDetector, "detect_hang", detect_hang := Mock(return_value=True))

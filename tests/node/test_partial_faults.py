@@ -1,0 +1,105 @@
+"""What a slow, returning or half-connected minority costs a healthy majority."""
+
+import asyncio
+from contextlib import nullcontext, suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.etcd import step_down
+from coframe.node.etcd.guard import Action, VoterView, choose_action, find_reason_to_stop
+from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.reducer import Plan, Reducer
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeSet
+from coframe.protocol.status import STATUS_PATH
+from tests.known_issues.preconditions import check_precondition
+from tests.node.cluster.test_guard import ADDRESSES, RUNNING, build_waiting_status, list_survivor_actions
+from tests.node.test_catch_up import run_with_virtual_time
+
+THREE_NODES = NodeSet.build_initial(ADDRESSES[:3])
+MAX_SEQUENTIAL_READ_COUNT = 6  # `/metrics` gives the status 3 s, and a read takes 0.5 s while a region is lost.
+
+
+def build_voter_view(*indices: int) -> VoterView:
+    return VoterView(0, tuple(ADDRESSES[index].etcd_peer_url for index in indices))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="etcd-rules-stop-majority: a member without a vote counts"
+)
+def test_hung_member_without_a_vote_does_not_block_the_restart_of_another():
+    survivor = replace(RUNNING, voters=build_voter_view(0, 1))
+    hung = replace(RUNNING, voters=build_voter_view(0, 1, 2))
+    assert find_reason_to_stop(0, THREE_NODES, [survivor, build_waiting_status(1), hung]) is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd-rules-stop-majority: each node waits for another")
+def test_restarted_nodes_found_a_cluster_across_one_cut_link():
+    statuses = [build_waiting_status(index) for index in range(3)]
+    views = [[statuses[0], None, statuses[2]], [None, *statuses[1:]], statuses]
+    assert Action.FOUND in [choose_action(index, THREE_NODES, view).action for index, view in enumerate(views)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd-rules-stop-majority: the removed voter cannot help")
+def test_two_nodes_continue_after_the_loss_of_the_leader_that_removed_one_of_them():
+    assert Action.FOUND in list_survivor_actions("02", "-rs")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd-rules-stop-majority: silent nodes count as blocked")
+async def test_one_failed_probe_beside_a_congested_region_pauses_no_leader(monkeypatch):
+    monkeypatch.setattr(step_down, "is_member_leader", AsyncMock(return_value=True))
+    statuses = [None, None, *(replace(RUNNING, has_quorum=has_quorum) for has_quorum in (False, True, True))]
+    state = SimpleNamespace(node_set=NodeSet.build_initial(ADDRESSES[:5]), poll_nodes=AsyncMock(return_value=statuses))
+    assert not await step_down._is_blocking_majority(state, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="returning-node-delays-publication: any subset is a plan")
+async def test_healthy_region_keeps_its_plan_if_a_returning_node_knows_only_one_of_its_nodes():
+    checkers = Mock(get_region=lambda index: "aabbc"[index], regions={"b": (2, 3), "c": (4,)})
+    reducer, node_indices = SimpleNamespace(_checkers=checkers, _node_index=3), (2, 3)
+    request = Mock(read=AsyncMock(return_value=encode_message(Plan(1, (3,), 1))))
+    with suppress(UnavailableError):
+        node_indices = (await Reducer.read_plan(reducer, request)).node_indices
+    assert node_indices == (2, 3)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="returning-node-delays-publication: it holds the lock"
+)
+def test_export_that_waits_for_a_hung_peer_does_not_block_the_publication():
+    async def complete_during_export():
+        accumulator = AsyncMock(
+            _lock=asyncio.Lock(), _pause_additions=nullcontext, _contributions={}, on_share_changed=Mock()
+        )
+        export = asyncio.create_task(Accumulator.export_share(accumulator, (), [asyncio.Future()], Mock()))
+        await asyncio.sleep(1)
+        check_precondition(not export.done(), "the export has ended")
+        try:
+            async with asyncio.timeout(60):
+                await Accumulator.complete_sum(accumulator, ())
+        finally:
+            export.cancel()
+
+    run_with_virtual_time(complete_during_export())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-status-with-lost-region: its reads are sequential")
+async def test_status_needs_few_sequential_reads(api_node, monkeypatch):
+    metadata, depth, request_task = api_node.context.runtime.metadata, 0, asyncio.current_task()
+    background_tasks, read_range = asyncio.all_tasks() - {request_task}, metadata._read_range
+
+    async def read_and_count(key_range):
+        nonlocal depth
+        started_depth, records = depth, await read_range(key_range)
+        if asyncio.current_task() not in background_tasks:
+            depth = max(depth, started_depth + 1)
+        return records
+
+    monkeypatch.setattr(metadata, "_read_range", read_and_count)
+    status, _ = await api_node.send_request(api_node.administrator_key, "GET", STATUS_PATH)
+    check_precondition(status == 200, f"the status is {status}")
+    assert depth <= MAX_SEQUENTIAL_READ_COUNT
