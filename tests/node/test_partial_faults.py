@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import nullcontext, suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -67,9 +68,7 @@ async def test_healthy_region_keeps_its_plan_if_a_returning_node_knows_only_one_
     assert node_indices == (2, 3)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="returning-node-delays-publication: it holds the lock"
-)
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="returning-node-delays-publication: it holds the lock")
 def test_export_that_waits_for_a_hung_peer_does_not_block_the_publication():
     async def complete_during_export():
         accumulator = AsyncMock(
@@ -90,16 +89,17 @@ def test_export_that_waits_for_a_hung_peer_does_not_block_the_publication():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-status-with-lost-region: its reads are sequential")
 async def test_status_needs_few_sequential_reads(api_node, monkeypatch):
     metadata, depth, request_task = api_node.context.runtime.metadata, 0, asyncio.current_task()
-    background_tasks, read_range = asyncio.all_tasks() - {request_task}, metadata._read_range
+    background_tasks = asyncio.all_tasks() - {request_task}
 
-    async def read_and_count(key_range):
+    async def read_and_count(read, key):
         nonlocal depth
-        started_depth, records = depth, await read_range(key_range)
+        started_depth, records = depth, await read(key)
         if asyncio.current_task() not in background_tasks:
             depth = max(depth, started_depth + 1)
         return records
 
-    monkeypatch.setattr(metadata, "_read_range", read_and_count)
+    for name in ("get", "_read_range"):
+        monkeypatch.setattr(metadata, name, partial(read_and_count, getattr(metadata, name)))
     status, _ = await api_node.send_request(api_node.administrator_key, "GET", STATUS_PATH)
     check_precondition(status == 200, f"the status is {status}")
     assert depth <= MAX_SEQUENTIAL_READ_COUNT
