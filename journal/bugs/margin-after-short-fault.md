@@ -8,4 +8,5 @@
 
 **Status.** Open. Repair now fetches 16 blobs at a time from distant nodes, but nothing has measured it with 400 sites.
 
-**Test.** None: it is a duration that needs separate machines.
+**Test.** None, since it is a duration. `ROUND_COUNT=60 benchmarks/cases/references/repair_time.py` exits with 1 on one machine: at 250 ms and with
+continuous rounds, the nodes did not all report a complete repair within 40 s of the last shard.

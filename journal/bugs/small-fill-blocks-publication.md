@@ -13,4 +13,6 @@ their own fixes.
 **Test.** `tests/node/test_fills.py::test_fill_that_an_omission_raises_above_the_minimum_is_looked_up_too`, and `IS_LOST=1` of the copy in
 `benchmarks/cases/references/`
 
+Under format 6 a site with one accepted delta fades after five absent rounds, so that script's setup can fail, or leave no small fill. Only the first test is sure to reach the cause.
+
 **Cost.** None.
