@@ -89,6 +89,7 @@ OTHER_NAMES = [f"joint_{index}" for index in range(6)]
     ("changes", "message", "remedy"),
     [
         ({"factor": 180 / np.pi}, r"--action-scale '\*=0.01745329'", {"action_scale": {"*": np.pi / 180}}),
+        ({"factor": 100}, r"'\*=0.01' converts centimeters", {"action_scale": {"*": 0.01}}),
         ({"factor": np.pi / 180}, "radians to degrees", {"action_scale": {"*": 180 / np.pi}}),
         ({"factor": [1, 1, 1, 1, 1, 1000]}, "'right_wrist=0.001'", {"action_scale": {"right_wrist": 0.001}}),
         ({"order": SWAPPED_ORDER, "names": None}, "Set `action_names`", {"action_names": tuple(SWAPPED_NAMES)}),
@@ -99,6 +100,15 @@ def test_mismatch_names_the_setting_that_fixes_it(tmp_path, stem, expected_trans
     with pytest.raises(MismatchError, match=message):
         match_logs(open_site_logs(write_logs(tmp_path, **changes)), stem)
     assert sample_transitions(tmp_path, stem, **remedy) == expected_transitions
+
+
+@pytest.mark.parametrize(
+    ("factor", "scale"), [([100] * 3 + [57.3] * 3, {}), (76, {}), (652, {}), (1, {"*": 57.3}), (17.5, {"*": 57.3})]
+)
+def test_no_scale_is_advised_that_leaves_a_column_wrong(tmp_path, stem, factor, scale):
+    with pytest.raises(MismatchError, match="times the pool's") as error:
+        match_logs(open_site_logs(write_logs(tmp_path, factor=factor), action_scale=scale), stem)
+    assert "--action-scale" not in str(error.value) and "no scale converts both" not in str(error.value)
 
 
 @pytest.mark.parametrize(

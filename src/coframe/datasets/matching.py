@@ -79,9 +79,14 @@ def _sample_vectors(logs: Logs) -> tuple[Values, Values]:
 
 
 def _list_range_mismatches(logs: Logs, inputs: InputSpecification, actions: Values, states: Values) -> list[str]:
+    def describe_mismatch(kind: VectorKind, values: Values) -> str | None:
+        names, scale = getattr(logs, f"{kind}s").names, getattr(logs.options, f"{kind}_scale")
+        factors = np.array([get_column_factor(name, scale) for name in names])
+        return describe_range_mismatch(kind, names, values, getattr(inputs, f"{kind}s"), factors)
+
     mismatches = (
-        describe_range_mismatch("action", logs.actions.names, actions, inputs.actions),
-        describe_range_mismatch("state", logs.states.names, states, inputs.states),
+        describe_mismatch("action", actions),
+        describe_mismatch("state", states),
         describe_flipped_signs(logs.actions.names, actions, states, inputs),
     )
     return list(filter(None, mismatches))
@@ -306,6 +311,10 @@ class _Matcher:
                 ambiguity = f"{summary}, so the unit is ambiguous. {_format_unit_advice(item, 'the others have')}"
                 if ambiguity_file and not logs.listing.is_complete:
                     ambiguity_file.save_message(logs, logs.episodes[index], ambiguity)
+        if is_excluded.all() and len({(item.kind, item.ratio > 1) for item in problems.values()}) == 1:
+            return (
+                f"no episode has the pool's unit: {messages[0]}. If the values are right, set `check_ranges` to false"
+            )
         if is_excluded.all() or (2 * mismatch_count > logs.episode_count and not is_used.any()):
             return (
                 f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "

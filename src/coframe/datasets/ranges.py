@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -20,9 +21,12 @@ _MIN_EXCHANGE_DISTANCE = 0.1
 _MIN_EXCHANGE_GAIN = 3
 _MAX_COMMAND_DISTANCE = 0.5  # Between the means, and between the deviations, in deviations of the state.
 _MAX_FLIPPED_CORRELATION = -0.8
+_MAX_CONVERSION_ERROR = 1.25  # Below the square root of 1.745, the ratio of the two closest conversions.
 _UNIT_CONVERSIONS = {
     math.pi / 180: "degrees to radians",
     180 / math.pi: "radians to degrees",
+    1e-2: "centimeters to meters",
+    1e2: "meters to centimeters",
     1e-3: "millimeters to meters",
     1e3: "meters to millimeters",
 }
@@ -65,8 +69,22 @@ def find_unit_ratio(values: Values, columns: Sequence[InputColumn], max_ratio: f
     return float(np.median(ratios[is_small])) if is_small.sum() > _MIN_SMALL_SHARE * is_comparable.sum() else None
 
 
+def _advise_conversion(kind: VectorKind, patterns: Sequence[str], ratios: Values, is_scaled: bool) -> str:
+    """Print an option only if it fits every column. A ratio also depends on the task, so it proves no unit."""
+    errors = {factor: np.abs(np.log(factor * ratios)).max() for factor in _UNIT_CONVERSIONS}
+    best = min(errors, key=errors.__getitem__)
+    factors = ", ".join(f"{factor:.7g} for {name}" for factor, name in _UNIT_CONVERSIONS.items())
+    advice = f"Look up each column's unit, which the ratio does not prove, and set `{kind}_scale` ({factors})"
+    if is_scaled:
+        return f"That includes the present `{kind}_scale`. {advice}"
+    if errors[best] > math.log(_MAX_CONVERSION_ERROR):
+        return advice
+    setting = ",".join(f"{pattern}={best:.7g}" for pattern in patterns)
+    return f"{advice}; --{kind}-scale '{setting}' converts {_UNIT_CONVERSIONS[best]}"
+
+
 def _describe_unit_mismatch(
-    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn]
+    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn], factors: Values
 ) -> str | None:
     widths, (magnitudes, pool_magnitudes, ratios) = _compute_range_widths(columns), _compare_magnitudes(values, columns)
     is_comparable = ~np.isnan(ratios)
@@ -78,14 +96,15 @@ def _describe_unit_mismatch(
     if not is_affected.any():
         return None
     index = int(np.argmax(is_affected * magnitudes))
-    known_ratios = ratios[is_affected & is_comparable]
-    ratio = float(np.median(known_ratios)) if len(known_ratios) else float(magnitudes[index] / widths[index])
-    factor = min(_UNIT_CONVERSIONS, key=lambda factor: abs(math.log(factor * ratio)))
-    pattern = "*" if is_affected[is_comparable].all() else names[index]
+    affected_names = np.array(names)[is_affected].tolist()
+    affected_ratios = np.where(is_comparable, ratios, magnitudes / widths)[is_affected]
+    patterns = ["*"] if is_comparable.any() and is_affected[is_comparable].all() else affected_names
+    is_scaled = bool((factors[is_affected | (patterns == ["*"])] != 1).any())
+    listed_ratios = format_names(f"{ratio:.3g}" for ratio in affected_ratios)
     return (
-        f"the {kind} values of {format_names(np.array(names)[is_affected])} are about {ratio:.3g} times the pool's: "
-        f"{_describe_ranges(names[index], values[:, index], columns[index])}. Set `{kind}_scale` to convert the unit; "
-        f"--{kind}-scale '{pattern}={factor:.7g}' converts {_UNIT_CONVERSIONS[factor]}"
+        f"the {kind} values of {format_names(affected_names)} are about {listed_ratios} times the pool's: "
+        f"{_describe_ranges(names[index], values[:, index], columns[index])}. "
+        + _advise_conversion(kind, patterns, affected_ratios, is_scaled)
     )
 
 
@@ -167,8 +186,9 @@ def describe_flipped_signs(
 
 
 def describe_range_mismatch(
-    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn]
+    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn], factors: Values
 ) -> str | None:
-    """Return why `values` [frame, column] are implausible for the pool's `columns`, or None."""
-    checks = (_describe_unit_mismatch, _describe_exchange, _describe_offset) if columns else ()
+    """Return why `values` [frame, column], which include the scale's `factors`, are implausible for `columns`."""
+    describe_unit = partial(_describe_unit_mismatch, factors=factors)
+    checks = (describe_unit, _describe_exchange, _describe_offset) if columns else ()
     return next(filter(None, (describe(kind, names, values, columns) for describe in checks)), None)
