@@ -1,17 +1,29 @@
 """Logs in a real MinIO server, behind a proxy that injects errors."""
 
+import asyncio
 import http.client
 import os
+import re
 import shutil
+import ssl
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from ipaddress import ip_address
+from urllib.parse import quote
 
 import h5py
 import numpy as np
+import obstore
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from obstore.store import S3Store
 
 from coframe.datasets import LogError, LogOptions, hdf5, open_logs, store
@@ -21,6 +33,7 @@ from coframe.datasets.store import StoreConfigError, parse_source
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
+from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive
 from tests.logs import bag_writers, writers
 from tests.logs.indexed_writers import list_image_messages
 from tests.logs.reading import inspect_logs, run_data_command
@@ -53,6 +66,7 @@ class FaultyProxy(ThreadingHTTPServer):
         self.targets, self.fault_count, self.body_size = [], 0, 0
         self.is_open, self.is_holding = threading.Event(), threading.Event()
         self.is_open.set()
+        self.forbidden_targets, self.damaged_pattern = set(), r"damaged\.hdf5$"
 
 
 class _ProxyHandler(BaseHTTPRequestHandler):
@@ -64,9 +78,13 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         is_failing = proxy.is_failing or len(proxy.targets) in proxy.failing_indices
         proxy.targets.append(self.path)
         fault = ("status", "close", "cut")[proxy.fault_count % 3] if is_failing else None
+        if self.command == "GET" and re.search(proxy.damaged_pattern, self.path):
+            fault = "cut"
         proxy.fault_count += fault is not None
-        if self.path.endswith("forbidden.hdf5"):
+        if self.path.endswith("forbidden.hdf5") or self.path in proxy.forbidden_targets:
             self.send_error(403)
+        elif self.path.endswith("encrypted.hdf5"):  # As for an object with a customer's key.
+            self.send_error(400)
         elif fault == "status":
             self.send_error(503)
         elif fault != "close" and not (fault and self.command == "HEAD"):
@@ -108,6 +126,15 @@ def proxy(server, monkeypatch):
         yield faulty_proxy
         faulty_proxy.is_open.set()
         faulty_proxy.shutdown()
+
+
+def write_certificate(directory):
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=store")
+    now = datetime.now(UTC)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
+    builder = builder.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
+    (directory / "certificate.pem").write_bytes(builder.sign(key, SHA256()).public_bytes(Encoding.PEM))
+    (directory / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
 
 
 def clear_caches(monkeypatch):
@@ -153,8 +180,9 @@ def read_transitions(directory, data):
                 return {b"".join(map(bytes, row)) for row in rows}
 
 
+@pytest.mark.parametrize("offsets", [(0, 3), (0, 1)])  # The second also fails the probe of another object.
 @pytest.mark.parametrize("name", ["lerobot_v2", "lerobot_v3", "aloha", "mcap"])
-def test_injected_errors_change_no_transition(tmp_path, server, proxy, monkeypatch, name):
+def test_injected_errors_change_no_transition(tmp_path, server, proxy, monkeypatch, name, offsets):
     (directory := tmp_path / "logs").mkdir()
     (writers.write_ros2_mcap if name == "mcap" else WRITERS[name])(directory)
     url, expected = upload_directory(server, directory), read_transitions(tmp_path / "local", directory)
@@ -162,7 +190,7 @@ def test_injected_errors_change_no_transition(tmp_path, server, proxy, monkeypat
     assert read_transitions(tmp_path / "healthy", url) == expected
     for index in np.unique(np.linspace(0, len(proxy.targets) - 1, 14).astype(int)).tolist():
         clear_caches(monkeypatch)
-        proxy.failing_indices = {len(proxy.targets) + index + offset for offset in (0, 3)}
+        proxy.failing_indices = {len(proxy.targets) + index + offset for offset in offsets}
         assert read_transitions(tmp_path / f"site-{index}", url) == expected
     assert proxy.fault_count >= 6
 
@@ -268,6 +296,99 @@ def test_forbidden_object_is_named_and_costs_no_other(tmp_path, server, proxy):
     assert logs.episode_count == 2 and "forbidden.hdf5" in logs.unreadable[0] and "403" in logs.unreadable[0]
 
 
+def put_raw_object(server, key, content=b""):
+    """obstore refuses to send such keys, but signs an endpoint that ends with one."""
+    options = server.options | {"endpoint": f"{server.options['endpoint']}/{BUCKET}/{quote(key)}#"}
+    url = obstore.sign(
+        S3Store(BUCKET, config=options, virtual_hosted_style_request=True), "PUT", "", timedelta(hours=1)
+    )
+    request = urllib.request.Request(url.partition("#")[0], content, method="PUT")
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).close()
+
+
+@pytest.mark.parametrize("names", [("damaged",), ("encrypted",), ("1_damaged", "2_damaged", "3_encrypted")])
+def test_object_that_the_store_cannot_serve_is_named_and_costs_no_other(tmp_path, server, proxy, names):
+    for seed, name in enumerate(("intact/a", *(f"faulty/{name}" for name in names))):
+        writers.write_random_logs(tmp_path / f"logs/{name}.hdf5", 2, seed=seed)
+    logs = open_logs(upload_directory(server, tmp_path / "logs"))
+    assert logs.episode_count == 2
+    assert all(f"{name}.hdf5" in message for name, message in zip(names, logs.unreadable, strict=True))
+
+
+def test_store_that_lists_but_serves_no_object_is_unavailable(tmp_path, server, proxy):
+    for seed in range(2):
+        writers.write_random_logs(tmp_path / f"logs/{seed}.hdf5", 2, seed=seed)
+    url = upload_directory(server, tmp_path / "logs")
+    proxy.damaged_pattern = r"^[^?]*$"
+    with pytest.raises(StoreUnavailableError):
+        open_logs(url)
+
+
+def test_keys_that_the_client_cannot_parse_cost_no_other(tmp_path, server, proxy):
+    for seed, name in enumerate(("A +é", "z", "run.hdf5/0")):
+        writers.write_random_logs(tmp_path / f"logs/{name}.hdf5", 2, seed=seed)
+    for index in range(1100):
+        (tmp_path / f"logs/n{index}.txt").write_bytes(b"x")
+    url = upload_directory(server, tmp_path / "logs")
+    for name, content in (("Icon\r", b""), ("a\tb.hdf5", b"x"), ("run.hdf5/", b"")):
+        put_raw_object(server, f"{url.key}/{name}", content)
+    logs = open_logs(url)
+    assert logs.episode_count == 6 and logs.findings.ignored_files.total() == 1101
+    assert len(logs.unreadable) == 1 and "'a\\tb.hdf5'; rename it" in logs.unreadable[0]
+
+
+def test_archive_lists_its_objects_beside_a_key_that_the_client_cannot_parse(server, proxy):
+    async def list_markers():
+        archive = S3Archive(server.url, server.options)
+        for name in ("A", "z"):
+            await archive.write_marker(name)
+        return await archive.list_markers()
+
+    put_raw_object(server, f"pool/{MARKER_PREFIX}/Icon\r")
+    assert asyncio.run(list_markers()) == {"A", "z"}
+
+
+def test_directory_marker_with_the_suffix_of_a_log_is_no_log(tmp_path, server, proxy):
+    writers.write_random_logs(tmp_path / "logs/run.hdf5/0.hdf5", 2)
+    url = upload_directory(server, tmp_path / "logs")
+    put_raw_object(server, f"{url.key}/run.hdf5/")
+    assert read_everything(url) == read_everything(url / "run.hdf5") == read_everything(tmp_path / "logs")
+
+
+def test_policy_for_the_keys_below_the_prefix_suffices(tmp_path, server, proxy):
+    writers.write_random_logs(tmp_path / "logs/data/a.hdf5", 2)
+    url = upload_directory(server, tmp_path / "logs")
+    # With a condition on the listing's prefix, Amazon S3 also answers 403 for an absent key.
+    proxy.forbidden_targets = {f"/{BUCKET}/{url.key}", f"/{BUCKET}/{url.key}/meta/info.json"}
+    assert read_everything(url) == read_everything(tmp_path / "logs")
+
+
+def test_standard_variables_that_hold_no_url_are_accepted(tmp_path, server, proxy, monkeypatch):
+    writers.write_random_logs(tmp_path / "logs/a.hdf5", 2)
+    monkeypatch.setenv("AWS_STS_REGIONAL_ENDPOINTS", "regional")
+    monkeypatch.setenv("AWS_USE_FIPS_ENDPOINT", "false")
+    assert open_logs(upload_directory(server, tmp_path / "logs")).episode_count == 2
+
+
+def test_private_certificate_authority_is_named_and_then_trusted(tmp_path, server, proxy, monkeypatch):
+    writers.write_random_logs(tmp_path / "logs/a.hdf5", 2)
+    put_raw_object(server, f"{(url := upload_directory(server, tmp_path / 'logs')).key}/Icon\r")
+    write_certificate(tmp_path)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    with FaultyProxy(proxy.target) as tls_proxy:
+        tls_proxy.socket = context.wrap_socket(tls_proxy.socket, server_side=True)
+        threading.Thread(target=tls_proxy.serve_forever, args=(0.01,), daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{tls_proxy.server_port}")
+        try:
+            with pytest.raises(StoreUnavailableError, match="invalid TLS certificate"):
+                open_logs(url)
+            monkeypatch.setenv("AWS_CA_BUNDLE", str(tmp_path / "certificate.pem"))
+            assert open_logs(url).episode_count == 2
+        finally:
+            tls_proxy.shutdown()
+
+
 def test_commands_take_urls(tmp_path, server, proxy):
     writers.write_lerobot_v3(tmp_path / "logs")
     url = upload_directory(server, tmp_path / "logs")
@@ -296,4 +417,4 @@ def test_wrong_url_or_variable_names_the_cause(proxy, monkeypatch, url, variable
 def test_no_client_is_created_without_credentials(monkeypatch):
     monkeypatch.setattr("obstore.store.S3Store", None)
     with pytest.raises(StoreConfigError, match="set AWS_ACCESS_KEY_ID"):
-        store._create_store(BUCKET, (("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),))
+        store._create_store(BUCKET, (("AWS_ENDPOINT_URL", "http://127.0.0.1:1"), ("AWS_SKIP_SIGNATURE", "false")))

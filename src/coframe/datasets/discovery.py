@@ -19,6 +19,7 @@ from coframe.datasets.assumptions import LeftOut
 from coframe.datasets.disk_cache import DiskCache, load_or_read
 from coframe.datasets.reader import EpisodeSubset, LogError, attribute_errors
 from coframe.datasets.store import StorePath
+from coframe.storage.s3_client import is_valid_key
 
 BAG_MODULE = "ros.recording"
 EXPECTED_LOGS = "a LeRobot data set (meta/info.json), or .hdf5, .h5, .mcap, .db3 or .bag files"
@@ -28,6 +29,7 @@ _LOG_NAME = re.compile(r"\.(?:(hdf5|h5)|(?:mcap|db3)(?:\.zstd?)?|bag(?:\.active)
 _BAG_METADATA_NAME = "metadata.yaml"
 _DATA_SET_DIRECTORY = re.compile(r"(?:^|(?<=/))(?=(?:data|images|meta|videos)/)")
 _HIDDEN_PART = re.compile(r"(^|/)(\.|lost\+found(/|$))")
+_INVALID_KEY = "its key has an empty part or a control character"
 _MAX_VISITED_COUNT = 100_000  # Bounds the memory. Beyond it, only the targets of links are remembered.
 _MAX_UINT32 = 2**32 - 1
 
@@ -208,6 +210,11 @@ def _walk_directory(
         findings.unreadable.append(f"{path}: {error.strerror}")
 
 
+def _is_directory_marker(path: StorePath) -> bool:
+    """Some tools store an empty object for each directory. Only a log's name is worth a request."""
+    return next(path.list_objects(), None) is not None if _LOG_NAME.search(path.name) else "." not in path.name
+
+
 def _walk_store(source: StorePath, findings: Findings, after: str) -> Iterator[ListedEntry]:
     """List all keys in one stream, which starts again behind each data set instead of listing its files."""
     other_directories: set[str] = set()
@@ -219,12 +226,18 @@ def _walk_store(source: StorePath, findings: Findings, after: str) -> Iterator[L
         if _HIDDEN_PART.search(name):
             findings.ignored_files["it is hidden or lost+found"] += 1
             continue
+        if not is_valid_key(name):
+            if status.st_size and (_LOG_NAME.search(name) or name.endswith("/meta/info.json")):
+                findings.unreadable.append(f"{source} has the key {name!r}; rename it, because {_INVALID_KEY}")
+            elif name:
+                findings.ignored_files[_INVALID_KEY] += 1
+            continue
         directories = [name[: match.start()] for match in _DATA_SET_DIRECTORY.finditer(name)]
         unknown = (directory for directory in directories if directory not in other_directories)
         if (root := next((item for item in unknown if (source / item / "meta/info.json").is_file()), None)) is not None:
             yield _list_data_set(root.removesuffix("/"), source / root / "meta/info.json")
             objects = source.list_objects(f"{root}\U0010ffff")
-        elif status.st_size or "." in name:  # Some tools store an empty object for each directory.
+        elif status.st_size or not _is_directory_marker(source / name):
             other_directories = set(directories)
             yield from _list_file(name, name.rpartition("/")[2], status, findings)
 

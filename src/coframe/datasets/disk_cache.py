@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 KEY_SIZE = 16
 MIN_FREE_SIZE = 16 << 20  # Of the file system, in addition to `reserved_size`.
-READER_VERSION = 11  # Increases whenever a reader returns other frames, actions or episodes for the same files.
+READER_VERSION = 12  # Increases whenever a reader returns other frames, actions or episodes for the same files.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _SCHEMA = """
 PRAGMA auto_vacuum = FULL;
@@ -41,6 +41,10 @@ _uncacheable_read_count = ContextVar("uncacheable_read_count", default=0)
 def mark_read_uncacheable() -> None:
     """Keep the value that this thread is computing out of the cache, because a read failed for a transient cause."""
     _uncacheable_read_count.set(_uncacheable_read_count.get() + 1)
+
+
+def _count_failures() -> int:
+    return _uncacheable_read_count.get() + FailedRequests.count + FailedRequests.object_count
 
 
 def derive_key(*parts: object) -> bytes:
@@ -133,9 +137,9 @@ class DiskCache:
         value: T = self.load_value(key, version, _ABSENT)
         if value is not _ABSENT and is_current(value):
             return value
-        failure_counts = _uncacheable_read_count.get(), FailedRequests.count
+        failure_count = _count_failures()
         value = compute()
-        if (_uncacheable_read_count.get(), FailedRequests.count) == failure_counts:
+        if _count_failures() == failure_count:
             self.store_value(key, version, value)
         return value
 

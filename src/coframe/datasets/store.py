@@ -13,12 +13,22 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import timedelta
 from functools import lru_cache
+from itertools import islice
 from pathlib import Path, PosixPath
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar
 
 from coframe.protocol.errors import CoframeError
+from coframe.storage.s3_client import (
+    build_client_options,
+    is_enabled,
+    is_invalid_key_error,
+    is_valid_key,
+    iterate_raw_pages,
+    summarize_error,
+)
 
 if TYPE_CHECKING:
     from obstore.store import S3Store
@@ -31,6 +41,9 @@ REQUEST_TIMEOUT = timedelta(seconds=60)
 MAX_RETRY_COUNT = 5
 _MAX_REQUEST_SIZE = 8 << 20  # REQUEST_TIMEOUT covers the whole body.
 _CONCURRENT_REQUEST_COUNT = 16
+_OBJECT_RETRY_COUNT = 2  # Each follows a read of another object. The client also retries each request.
+_PROBED_OBJECT_COUNT = 4  # From each listing.
+_LISTED_CHUNK_SIZE = 50  # That of obstore.
 _ENTRY_OVERHEAD = 512  # About the bytes of a cache entry besides its content.
 _MAX_CACHED_STATUS_COUNT = 16_384
 _STATUS_LIFETIME_S = 10.0
@@ -41,12 +54,16 @@ _CREDENTIAL_VARIABLES = (
     "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
     "AWS_CONTAINER_CREDENTIALS_FULL_URI",
     "AWS_METADATA_ENDPOINT",
-    "AWS_SKIP_SIGNATURE",
 )
+_URL_VARIABLE = re.compile(r"AWS_(ENDPOINT(_URL(_S3|_STS)?)?|METADATA_ENDPOINT)")  # Those that obstore reads.
 
 
 class StoreConfigError(CoframeError):
     """The AWS_* variables are missing or invalid."""
+
+
+class ObjectError(OSError):
+    """The store works, but forbids one object or cannot serve it."""
 
 
 class FailedRequests:
@@ -57,6 +74,7 @@ class FailedRequests:
     """
 
     count, latest_cause = 0, ""
+    object_count = 0  # Failures of single objects. A result without those objects is valid, but must not be cached.
 
 
 class ObjectStatus(NamedTuple):
@@ -102,18 +120,14 @@ _ranges = _LruCache[bytes](MAX_CACHE_SIZE, lambda data: len(data) + _ENTRY_OVERH
 _statuses = _LruCache[tuple[float, ObjectStatus | None]](_MAX_CACHED_STATUS_COUNT)
 
 
-def _summarize_error(error: BaseException) -> str:
-    """obstore appends the body of the reply and a multi-line dump of the Rust error."""
-    code = re.search(r"<Code>(\w+)</Code>", text := str(error))
-    return re.split(r"\n|:? ?<\?xml", text)[0] + (f" ({code[1]})" if code else "")
-
-
 @lru_cache(16)
 def _create_store(bucket: str, variables: tuple[tuple[str, str], ...]) -> "S3Store":
     from obstore.store import S3Store
 
     # Without credentials, obstore would query the instance metadata address until it times out.
-    if dict(variables).keys().isdisjoint(_CREDENTIAL_VARIABLES):
+    if dict(variables).keys().isdisjoint(_CREDENTIAL_VARIABLES) and not is_enabled(
+        dict(variables).get("AWS_SKIP_SIGNATURE")
+    ):
         raise StoreConfigError(
             f"s3://{bucket} has no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT_URL "
             "unless the store is Amazon's. For a public bucket set AWS_SKIP_SIGNATURE=true, and for an instance's role "
@@ -122,21 +136,34 @@ def _create_store(bucket: str, variables: tuple[tuple[str, str], ...]) -> "S3Sto
     for name, value in variables:  # obstore accepts such values, and then panics in every request.
         if not value.isprintable():
             raise StoreConfigError(f"{name} has a line break or a control character, expected none")
-        if "ENDPOINT" in name and not re.fullmatch(r"https?://[!-~]+", value):
+        if _URL_VARIABLE.fullmatch(name) and not re.fullmatch(r"https?://[!-~]+", value):
             raise StoreConfigError(f"{name} is {value!r}, expected http://HOST or https://HOST")
     try:
         return S3Store(
             bucket,
-            client_options={"allow_http": True, "connect_timeout": "5s", "timeout": REQUEST_TIMEOUT},
+            client_options=build_client_options(REQUEST_TIMEOUT),
             retry_config={"max_retries": MAX_RETRY_COUNT, "retry_timeout": REQUEST_TIMEOUT},
         )
     except Exception as error:
-        raise StoreConfigError(f"the AWS_* variables are invalid: {_summarize_error(error)}") from error
+        raise StoreConfigError(f"the AWS_* variables are invalid: {summarize_error(error)}") from error
 
 
 def _convert_status(metadata: Any) -> ObjectStatus:
     modified_ns = int(metadata["last_modified"].timestamp()) * 10**9  # Only a listing has fractions of a second.
     return ObjectStatus(stat.S_IFREG, metadata["size"], modified_ns, metadata["e_tag"])
+
+
+def _iterate_objects(store: "S3Store", directory: str, after: str = "") -> Iterator[Any]:
+    """Yield the objects below the key `directory` that follow the key `after`. A directory marker loses its slash."""
+    try:
+        for chunk in store.list(directory or None, offset=after or None):
+            yield from chunk
+            after = max([after, *(item["path"] for item in chunk)])
+    except Exception as error:
+        if not is_invalid_key_error(error):
+            raise
+        for page in iterate_raw_pages(store, directory and f"{directory}/", after, REQUEST_TIMEOUT):
+            yield from page
 
 
 class StorePath(PosixPath):
@@ -158,31 +185,60 @@ class StorePath(PosixPath):
     def is_absolute(self) -> bool:
         return self.parts[:1] == ("s3:",)
 
+    def _serves_other_object(self, store: "S3Store") -> bool:
+        """Whether a listing and a read succeed, of an object in the nearest directory that has a readable one."""
+        parts = self.parts[2:]
+        with suppress(Exception):  # Only a listing's error ends the search.
+            for depth in reversed(range(len(parts))):
+                directory, child = "/".join(parts[:depth]), "/".join(parts[: depth + 1])
+                for after in ("", f"{child}/\U0010ffff"):
+                    items = _iterate_objects(store, directory, after)
+                    others = (item["path"] for item in items if item["size"] and item["path"] != self.key)
+                    for key in islice(others, _PROBED_OBJECT_COUNT):
+                        with suppress(Exception):
+                            return len(store.get(key, options={"range": (0, 1)}).bytes()) == 1
+        return False
+
     def send_request(self, request: Callable[["S3Store"], T], is_object: bool = False) -> T:
-        """Raises FileNotFoundError, PermissionError for one object, or an OSError that `FailedRequests` counts."""
+        """Raises FileNotFoundError, an ObjectError if `is_object`, or an OSError that `FailedRequests` counts."""
         variables = tuple(sorted(item for item in os.environ.items() if item[0].startswith("AWS_") and item[1]))
         store = _create_store(self.parts[1], variables)
-        try:
-            return request(store)
-        except FileNotFoundError:
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self)) from None
-        except Exception as error:
-            if is_object and type(error).__name__ == "PermissionDeniedError":
-                # If the credentials still permit a listing, this object is forbidden or archived. No retry helps.
-                self.send_request(lambda store: next(store.list(self.key, chunk_size=1), None))
-                raise PermissionError(errno.EACCES, _summarize_error(error)) from error
-            _statuses.set_value(self, (0.0, None))  # The object may have been replaced.
-            FailedRequests.latest_cause = f"a request for {self} failed: {_summarize_error(error)}"
-            FailedRequests.count += 1
-            raise OSError(errno.EIO, FailedRequests.latest_cause) from error
+        for _ in range(_OBJECT_RETRY_COUNT + 1):
+            try:
+                return request(store)
+            except FileNotFoundError:
+                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self)) from None
+            except Exception as error:
+                cause = f"a request for {self} failed: {summarize_error(error)}"
+                if is_object and type(error).__name__ == "PermissionDeniedError":
+                    # If the credentials still permit a listing, this object is forbidden or archived. No retry helps.
+                    next(self.list_objects(), None)
+                    raise ObjectError(errno.EACCES, summarize_error(error)) from error
+                _statuses.set_value(self, (0.0, None))  # The object may have been replaced.
+                if not is_object or type(error).__name__ == "PreconditionError" or not self._serves_other_object(store):
+                    FailedRequests.latest_cause = cause
+                    FailedRequests.count += 1
+                    raise OSError(errno.EIO, cause) from error
+        FailedRequests.object_count += 1
+        raise ObjectError(errno.EIO, f"the store serves other objects, but {cause}")
+
+    def _find_listed_status(self) -> ObjectStatus | None:
+        after = self.name[:-1] if is_valid_key(self.name[:-1]) else ""
+        following = (item for item in self.parent.list_objects(after) if item[0] >= self.name)
+        name, status = next(following, ("", None))
+        return status if name == self.name else None
 
     def _fetch_status(self) -> ObjectStatus | None:
+        """A policy can forbid HEAD for the key of a directory, or of an absent object. The listing then decides."""
+        is_absent = True
         if self.key:
             try:
                 return _convert_status(self.send_request(lambda store: store.head(self.key), is_object=True))
-            except FileNotFoundError:
-                pass
-        return ObjectStatus(stat.S_IFDIR) if next(self.list_objects(), None) or not self.key else None
+            except (FileNotFoundError, ObjectError) as error:
+                is_absent = isinstance(error, FileNotFoundError)
+        if next(self.list_objects(), None) or not self.key:
+            return ObjectStatus(stat.S_IFDIR)
+        return None if is_absent else self._find_listed_status()
 
     def stat(self, *, follow_symlinks: bool = True) -> Any:
         expiry_time, status = _statuses.get_value(self) or (0.0, None)
@@ -208,19 +264,21 @@ class StorePath(PosixPath):
         return self._has_type(stat.S_ISDIR)
 
     def list_objects(self, after: str = "") -> Iterator[tuple[str, ObjectStatus]]:
-        """Yield the name, relative to this prefix, of each object that follows the name `after`, in key order."""
+        """Yield the name, relative to this prefix, of each object that follows the name `after`, in key order.
+
+        A name need not be `is_valid_key`. That of this directory's own marker is empty.
+        """
         prefix = self.key and f"{self.key}/"
-        chunks = self.send_request(
-            lambda store: store.list(self.key or None, offset=(after and prefix + after) or None)
-        )
-        while chunk := self.send_request(lambda _: next(chunks, None)):
-            yield from ((item["path"].removeprefix(prefix), _convert_status(item)) for item in chunk)
+        items = self.send_request(lambda store: _iterate_objects(store, self.key, after and prefix + after))
+        while chunk := self.send_request(lambda _: list(islice(items, _LISTED_CHUNK_SIZE))):
+            yield from ((item["path"][len(prefix) :], _convert_status(item)) for item in chunk)
 
     def iterate_files(self) -> Iterator["StorePath"]:
         """Yield every object below this prefix. For a few seconds, `stat` needs no request for it."""
         for name, status in self.list_objects():
-            _statuses.set_value(path := self / name, (time.monotonic() + _STATUS_LIFETIME_S, status))
-            yield path
+            if is_valid_key(name):
+                _statuses.set_value(path := self / name, (time.monotonic() + _STATUS_LIFETIME_S, status))
+                yield path
 
     def open(self, mode: str = "r", buffering: int = -1, encoding: Any = None, *_: Any, **__: Any) -> Any:
         if mode not in ("r", "rb"):

@@ -4,7 +4,7 @@ import asyncio
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -20,6 +20,13 @@ from coframe.storage.blobs.file_io import list_names, read_range, run_compute_ta
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.files import fsync_directory, write_file_atomically
+from coframe.storage.s3_client import (
+    build_client_options,
+    is_invalid_key_error,
+    is_valid_key,
+    iterate_raw_pages,
+    summarize_error,
+)
 
 S3_SCHEME = "s3://"
 S3_PART_SIZE = 5 << 20  # The smallest that S3 allows. obstore's timeout covers a request with its whole body.
@@ -257,14 +264,12 @@ class S3Archive(Archive):
             self._store = S3Store.from_url(
                 url,
                 config=config,
-                client_options={"allow_http": True, "connect_timeout": "5s", "timeout": S3_REQUEST_TIMEOUT},
+                client_options=build_client_options(S3_REQUEST_TIMEOUT),
                 # Callers retry by themselves. obstore's default is 10 retries over 3 minutes.
                 retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
             )
         except (BaseError, ValueError) as error:
-            raise CoframeError(
-                f"invalid archive_url or archive_options for {url}: {_summarize_error(error)}"
-            ) from error
+            raise CoframeError(f"invalid archive_url or archive_options for {url}: {summarize_error(error)}") from error
         except BaseException as error:
             # obstore panics on a key of its HTTP client, such as allow_http. That exception has no importable class.
             if type(error).__name__ != "PanicException":
@@ -306,10 +311,22 @@ class S3Archive(Archive):
         sizes: dict[str, int] = {}
         with self._convert_errors():
             async with asyncio.timeout(CALL_TIMEOUT_S) as timeout:
-                async for objects in self._store.list(prefix):
-                    sizes |= {metadata["path"]: metadata["size"] for metadata in objects}
+                async for objects in self._iterate_pages(prefix):
+                    sizes |= {item["path"]: item["size"] for item in objects if is_valid_key(item["path"])}
                     timeout.reschedule(asyncio.get_running_loop().time() + CALL_TIMEOUT_S)
         return sizes
+
+    async def _iterate_pages(self, prefix: str) -> AsyncIterator[Sequence[Any]]:
+        """Starts again at a key that obstore cannot parse, which another program has stored."""
+        try:
+            async for objects in self._store.list(prefix):
+                yield objects
+        except Exception as error:
+            if not is_invalid_key_error(error):
+                raise
+            pages = iterate_raw_pages(self._store, f"{prefix}/", "", timedelta(seconds=CALL_TIMEOUT_S))
+            while (page := await asyncio.to_thread(lambda: next(pages, None))) is not None:
+                yield page
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         async def read_parts() -> None:
@@ -332,9 +349,5 @@ class S3Archive(Archive):
         try:
             yield
         except Exception as error:  # An invalid AWS_* variable gives a RustPanic, which is no obstore exception.
-            message = f"a request to the archive {self._url} failed: {_summarize_error(error) or 'timeout'}"
+            message = f"a request to the archive {self._url} failed: {summarize_error(error) or 'timeout'}"
             raise ArchiveUnavailableError(message) from error
-
-
-def _summarize_error(error: Exception) -> str:
-    return str(error).partition("\n")[0]  # obstore appends a multi-line dump of the Rust error.
