@@ -172,7 +172,7 @@ def test_new_episodes_of_an_ambiguous_unit_cost_a_site_none_that_it_has_used(tmp
 def test_larger_unit_is_refused_unless_the_unit_is_declared(tmp_path, stem, scales):
     for index, scale in enumerate(scales):
         write_bag(tmp_path, str(index), scale=scale)
-    with pytest.raises(MismatchError, match="0.01745329 for degrees to radians"):
+    with pytest.raises(MismatchError, match=r"0\.01745329 for degrees to radians"):
         match_site_logs(tmp_path, stem)
 
 

@@ -3,11 +3,11 @@
 import json
 import math
 from collections import ChainMap, Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, NamedTuple
 
 import h5py
@@ -16,11 +16,26 @@ from numpy.typing import NDArray
 
 from coframe.datasets.assumptions import Ambiguity, choose_assumption
 from coframe.datasets.disk_cache import describe_files, mark_read_uncacheable
-from coframe.datasets.hdf5_links import iterate_source_files, lacks_storage, list_linked_files, open_file
+from coframe.datasets.hdf5_links import (
+    describe_absent_filter,
+    iterate_source_files,
+    lacks_storage,
+    list_linked_files,
+    open_file,
+)
+from coframe.datasets.hdf5_times import TimeColumn, convert_times, iterate_time_keys, time_episode
 from coframe.datasets.images import convert_to_rgb, decode_image
-from coframe.datasets.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
+from coframe.datasets.naming import (
+    VectorKind,
+    build_sort_key,
+    choose_action_keys,
+    choose_cameras,
+    choose_state_keys,
+    format_names,
+)
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import (
+    ChoiceError,
     Columns,
     EpisodeProblem,
     EpisodeSubset,
@@ -59,6 +74,7 @@ class _Location(NamedTuple):
     group_name: str  # In the opened file. `Group.name` is the name in the file that an external link leads to.
     linked_paths: tuple[Path, ...]
     first_row: int
+    time_column: TimeColumn | None
 
 
 @dataclass(frozen=True)
@@ -77,8 +93,11 @@ class _Reader(TrimmingReader):
         with attribute_errors(self.path), open_file(self.path) as file:
             group, start = file[location.group_name], location.first_row
             offset = start + self.action_offset
+            times = np.array(frames) * (self.frame_period_s or 1.0)
+            if column := location.time_column:
+                times = convert_times(_read_rows(group[column.key], frames, start)) * column.unit_s
             return Vectors(
-                np.array(frames) * (self.frame_period_s or 1.0),
+                times,
                 join_columns(self.action_masks, len(frames), lambda key: _read_rows(group[key], frames, offset)),
                 join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames, start)),
             )
@@ -191,6 +210,26 @@ def _is_camera(item: object, allow_encoded: bool) -> bool:
     return allow_encoded and (item.dtype == np.uint8 if item.ndim == 2 else item.ndim == 1 and item.dtype.kind in "SO")
 
 
+def _choose_cameras(
+    path: Path, options: LogOptions, images: h5py.Group, cameras: Sequence[str], allow_any_camera: bool
+) -> tuple[str, ...]:
+    """If the choice fails, also name the datasets that may hold frames in another representation."""
+    try:
+        return choose_cameras(path, options, cameras, allow_any_camera)
+    except ChoiceError:
+        raise
+    except LogError as error:
+        others = [
+            f"{key} has dtype {item.dtype} and shape {item.shape}"
+            for key, item in images.items()
+            if key not in cameras and isinstance(item, h5py.Dataset) and (item.ndim > 2 or item.dtype.kind in "uSO")
+        ]
+        if not others:
+            raise
+        expected = "expected uint8 [frame, row, column, channel] with 1, 3 or 4 channels; convert the frames to that"
+        raise LogError(f"{error}; {format_names(others)}, {expected}") from None
+
+
 def _list_numeric_keys(group: h5py.Group, ancestors: tuple[h5py.Group, ...] = ()) -> list[str]:
     """Unlike `visititems`, this follows soft and external links."""
     keys = []
@@ -232,7 +271,7 @@ def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], imag
 def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
     environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
     rates = attributes.get("fps"), attributes.get("frame_rate"), environment.get("control_freq")
-    rate = next((rate for rate in rates if rate is not None), None)
+    rate = next((np.asarray(rate).item() for rate in rates if rate is not None), None)
     if rate is not None and not 0 < float(rate) < math.inf:
         raise ValueError(f"the frame rate is {rate}, expected a positive number")
     return None if rate is None else float(rate)
@@ -313,7 +352,9 @@ def index_recording(
         # The attributes of an episode that an external link leads to are in its own file.
         owner = file if format_name == "aloha" else file["data"]
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
-        recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
+        recording = Recording(
+            path, format_name, cameras, _choose_cameras(path, options, first[image_key], cameras, allow_any_camera)
+        )
         camera_keys = [f"{image_key}/{camera}" for camera in recording.cameras]
 
         def read_conventions(group: h5py.Group) -> list[_Conventions]:
@@ -342,6 +383,8 @@ def index_recording(
             return (_read_rows(dataset, range(len(dataset))) for dataset in datasets if len(dataset))
 
         def select_vector(kind: VectorKind, keys: Sequence[str]) -> tuple[Columns, ColumnMasks]:
+            for problem in filter(None, (describe_absent_filter(first[key]) for key in keys)):
+                raise LogError(f"{path}: {problem}")
             labels = {key: range(math.prod(first[key].shape[1:])) for key in keys}
             return select_columns(recording, kind, options, labels, iterate_episode_values)
 
@@ -371,30 +414,44 @@ def index_recording(
         )
         is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
         recording.uses_swap_red_blue = is_encoded
+        parents = frozenset(str(parent) for key in numeric_keys + camera_keys for parent in PurePosixPath(key).parents)
+
+        def check_files(name: str, keys: Iterable[str]) -> set[Path]:
+            linked_paths, problem = list_linked_files(file, keys)
+            recording.linked_paths |= linked_paths
+            if problem:
+                if linked_paths:  # HDF5 does not report why it cannot open a linked file.
+                    mark_read_uncacheable()
+                raise LogError(f"{path}: episode {name}: {problem}")
+            return linked_paths
+
         for name in (name for index, name in enumerate(names) if subset is None or subset.has_episode(index)):
             group_name = "/" if format_name == "aloha" else f"/data/{name}"
             try:
                 with attribute_errors(f"{path}: {group_name}"):
-                    keys = [f"{group_name}/{key}" for key in reader.list_keys()]
-                    linked_paths, problem = list_linked_files(file, keys)
-                    recording.linked_paths |= linked_paths
-                    if problem:
-                        if linked_paths:  # HDF5 does not report why it cannot open a linked file.
-                            mark_read_uncacheable()
-                        raise LogError(f"{path}: episode {name}: {problem}")
+                    linked_paths = check_files(name, [f"{group_name}/{key}" for key in reader.list_keys()])
                     frames, ambiguities = reader.find_written_frames(name, group := file[group_name])
                     if recording.linked_paths and (other := read_conventions(group)) != conventions:
                         raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
+                    time_keys = list(iterate_time_keys(group, parents))
+                    timing = time_episode(
+                        group, time_keys, camera_keys[0], frames, reader.frame_period_s, options.assume
+                    )
+                    if timing.column:
+                        linked_paths |= check_files(name, [f"{group_name}/{timing.column.key}"])
                 recording.ambiguous += ambiguities
-                location = _Location(group_name, tuple(sorted(linked_paths)), frames.start)
+                location = _Location(group_name, tuple(sorted(linked_paths)), frames.start, timing.column)
                 if len(readings) > 1:
                     message = f"{path}: episode {name} has LIBERO's cameras, but not all of LIBERO's attributes"
                     recording.ambiguous.append(Ambiguity(name, message, len(frames), readings))
+                elif timing.problem:
+                    message = f"{path}: episode {name}: {timing.problem}"
+                    recording.ambiguous.append(Ambiguity(name, message, len(frames), timing.alternatives))
                 elif frames or not ambiguities:
                     recording.dropped_frames += Counter(
                         {"they are ambiguous": sum(item.frame_count for item in ambiguities)}
                     )
-                    recording.episodes.append(LogEpisode(name, str(path), len(frames), reader.frame_period_s, location))
+                    recording.episodes.append(LogEpisode(name, str(path), len(frames), timing.period_s, location))
             except LogError as error:
                 recording.unreadable.append(EpisodeProblem(name, str(error)))
     return recording

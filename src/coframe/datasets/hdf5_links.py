@@ -12,6 +12,7 @@ from typing import Any
 import h5py
 import numpy as np
 
+from coframe.datasets.disk_cache import mark_read_uncacheable
 from coframe.datasets.store import StoreFile, StorePath
 
 _STORE_LIMIT = "an HDF5 file in an object store must hold its own datasets"  # HDF5 would open local files or itself.
@@ -93,6 +94,20 @@ def lacks_storage(dataset: h5py.Dataset) -> bool:
     return bool(dataset.size) and not (dataset.is_virtual or dataset.external or dataset.id.get_storage_size())
 
 
+def describe_absent_filter(dataset: h5py.Dataset) -> str | None:
+    properties = dataset.id.get_create_plist()
+    for code, _, _, name in map(properties.get_filter, range(properties.get_nfilters())):
+        if not h5py.h5z.filter_avail(code) and dataset.size:
+            with suppress(OSError):  # A writer can have skipped an optional filter.
+                dataset[(0,) * dataset.ndim]
+                return None
+            return (
+                f"the dataset {dataset.name} needs the HDF5 filter {code} {name.decode(errors='replace')!r:.40}; set "
+                "HDF5_PLUGIN_PATH to a directory with its plugin, such as hdf5plugin's, or run `h5repack -f GZIP=1`"
+            )
+    return None
+
+
 def _has_unallocated_rows(dataset: h5py.Dataset, row_count: int) -> bool:
     """Whether HDF5 returns the fill value for a part of the first `row_count` rows (0: all) that has no storage."""
     if dataset.is_virtual or dataset.external or not dataset.size:
@@ -143,7 +158,9 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path], used_row_coun
         return f"the virtual dataset {item.name} has no source for {row_count} of its {len(item)} rows"
     if _has_unallocated_rows(item, used_row_count):
         return f"the dataset {item.name} has rows that were never written, expected {len(item)} stored rows"
-    return None
+    if problem := describe_absent_filter(item):
+        mark_read_uncacheable()  # The operator can install the filter.
+    return problem
 
 
 def list_linked_files(file: h5py.File, keys: Iterable[str]) -> tuple[set[Path], str | None]:

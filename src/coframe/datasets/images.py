@@ -1,6 +1,7 @@
 """Decoding of images to RGB frames."""
 
 import io
+import re
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,15 @@ def decode_image(data: bytes) -> Frame:
         image.getexif()  # Pillow caches the tags.
         image.info.pop("exif", None)  # Otherwise `exif_transpose` serializes them again, and fails on an invalid one.
         return np.asarray(ImageOps.exif_transpose(image).convert("RGB"))
+
+
+def is_16_bit_gray_png(data: bytes) -> bool:
+    return data.startswith(b"\x89PNG") and data[24:26] == b"\x10\0"  # The bit depth and the color type of IHDR.
+
+
+def is_depth_pixel_format(name: object) -> bool:
+    """Whether FFmpeg's pixel format `name` has one channel of more than 8 bits, such as gray12le."""
+    return bool(re.match(r"gray(9|1\d|f?32|f16)", str(name)))
 
 
 def configure_decoder(decoder: Any) -> None:

@@ -26,12 +26,12 @@ from coframe.datasets.naming import (
     format_rename_advice,
     has_expected_columns,
     has_several_cameras,
+    is_depth_name,
     is_equivalent_camera,
     is_renamed_to,
     normalize_name,
     rename_camera,
     rename_columns,
-    split_words,
 )
 from coframe.datasets.options import LogOptions
 from coframe.datasets.progress import ProgressLog
@@ -70,7 +70,7 @@ def _index_usable_camera(
         return first
     for camera in first.available_cameras:
         name = rename_camera(camera, first.available_cameras, options)
-        if camera in first.cameras or "depth" in split_words(name):
+        if camera in first.cameras or is_depth_name(name):
             continue
         with suppress(LogError):
             camera_options = msgspec.structs.replace(options, camera=name)

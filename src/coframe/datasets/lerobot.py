@@ -17,9 +17,17 @@ import pyarrow
 
 from coframe.datasets.assumptions import Ambiguity, choose_assumption
 from coframe.datasets.disk_cache import describe_metadata
+from coframe.datasets.images import is_depth_pixel_format
 from coframe.datasets.lerobot_alignment import Alignment, VideoAligner, VideoClaim, index_video
 from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, open_parquet, read_footer, read_rows
-from coframe.datasets.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys, split_words
+from coframe.datasets.naming import (
+    VectorKind,
+    choose_action_keys,
+    choose_cameras,
+    choose_state_keys,
+    is_depth_name,
+    split_words,
+)
 from coframe.datasets.options import LogOptions, split_names
 from coframe.datasets.reader import (
     Columns,
@@ -32,6 +40,7 @@ from coframe.datasets.reader import (
     attribute_errors,
     describe_lfs_pointer,
 )
+from coframe.datasets.row_times import NOMINAL_RATE, STORED_TIMES, TIME_ASSUMPTIONS, measure_period
 from coframe.datasets.store import find_files
 from coframe.datasets.tabular import ColumnMasks, select_columns
 
@@ -39,6 +48,7 @@ _INDEX_KEYS = ("timestamp", "frame_index", "episode_index", "index", "task_index
 _DTYPE = re.compile(r"video|image|string|bool\w*|(float|u?int)\d*")
 _EPISODE_INDEX = re.compile(rb'{"episode_index": ?(\d{1,18}),')
 _MAX_REPORTED_UNLISTED_COUNT = 100_000
+_TIMED_EPISODE_COUNT = 3  # Unless one of them has another rate. Reading any other episode checks its rate too.
 
 
 def _flatten_names(names: Any) -> list[Any]:
@@ -66,7 +76,10 @@ class _Feature(msgspec.Struct):
     @property
     def is_camera(self) -> bool:
         info = (self.video_info or {}) | (self.info or {})
-        return self.dtype in ("video", "image") and not (info.get("is_depth_map") or info.get("video.is_depth_map"))
+        is_depth_map = info.get("is_depth_map") or info.get("video.is_depth_map")
+        return self.dtype in ("video", "image") and not (
+            is_depth_map or is_depth_pixel_format(info.get("video.pix_fmt"))
+        )
 
 
 def _list_labels(
@@ -359,6 +372,30 @@ def _add_episodes(
             recording.episodes.append(LogEpisode(name, str(root), location.frame_count, 1 / fps, aligned))
 
 
+def _check_frame_rates(recording: Recording, fps: float, assumption: str | None) -> None:
+    """Leave out the episodes whose timestamps contradict `fps`, or with STORED_TIMES give them their own period."""
+
+    def find_conflict(episode: LogEpisode) -> str | None:
+        with suppress(LogError):  # Reading the episode's frames reports it.
+            return read_rows(recording.path, episode.location, []).describe_rate_conflict(fps)
+        return None
+
+    episodes = recording.episodes
+    sample = episodes[:: max(1, -(-len(episodes) // _TIMED_EPISODE_COUNT))]
+    if assumption == NOMINAL_RATE or (assumption is None and not any(map(find_conflict, sample))):
+        return
+    recording.episodes = []
+    for episode in episodes:
+        if (conflict := find_conflict(episode)) is None:
+            recording.episodes.append(episode)
+        elif assumption == STORED_TIMES:
+            period_s = measure_period(read_rows(recording.path, episode.location, []).get_times(fps))
+            recording.episodes.append(episode._replace(frame_period_s=period_s))
+        else:
+            message = f"{recording.path}: episode {episode.name}: {conflict}"
+            recording.ambiguous.append(Ambiguity(episode.name, message, episode.frame_count, TIME_ASSUMPTIONS))
+
+
 def _note_unlisted_files(recording: Recording, locations: Sequence[Location]) -> None:
     root, listed_paths = recording.path, {path for location in locations for path in location.list_paths()}
     has_video = any(video and location.frame_count for location in locations for video in location.videos)
@@ -390,7 +427,7 @@ def _parse_features(info_path: Path, info: _Info, options: LogOptions) -> tuple[
     features, notes, has_default_action = {}, [], not info.features.keys().isdisjoint(("action", "actions"))
     for key in (key for key in info.features if key not in _INDEX_KEYS):
         fields, words = info.features[key], set(split_words(key))
-        is_camera = (bool(words & {"image", "images"}) and "depth" not in words) or (
+        is_camera = (bool(words & {"image", "images"}) and not is_depth_name(key)) or (
             isinstance(fields, dict) and fields.get("dtype") in ("video", "image")
         )
         is_action = key in ("action", "actions", "base_action") or ("action" in words and not has_default_action)
@@ -444,6 +481,7 @@ def index_recording(
         _note_unlisted_files(recording, locations)
     else:
         _keep_subset(recording, locations, subset)
+    _check_frame_rates(recording, info.fps, time_assumption := choose_assumption(options.assume, *TIME_ASSUMPTIONS))
 
     def iterate_episode_values(key: str) -> Iterator[Values]:
         for episode in recording.episodes:
@@ -457,5 +495,7 @@ def index_recording(
 
     recording.actions, action_masks = select_vector("action", action_keys)
     recording.states, state_masks = select_vector("state", state_keys)
-    recording.reader = LeRobotReader(metadata_version, root, info.fps, cameras, action_masks, state_masks)
+    recording.reader = LeRobotReader(
+        metadata_version, root, info.fps, cameras, action_masks, state_masks, time_assumption
+    )
     return recording

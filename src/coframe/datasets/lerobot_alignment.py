@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.images import is_depth_pixel_format
 from coframe.datasets.lerobot_reader import VideoLocation, lacks_presentation_times, open_video
 from coframe.datasets.reader import LogError, Values
 
@@ -60,6 +61,10 @@ def _read_regular_ticks(stream: Any) -> NDArray[np.int64] | None:
 def index_video(path: Path, fps: float) -> VideoIndex:
     with open_video(path) as container:
         stream = container.streams.video[0]
+        if is_depth_pixel_format(pixel_format := stream.codec_context.pix_fmt):
+            raise LogError(
+                f"{path}: the pixel format is {pixel_format}, as that of a depth map, expected color or 8 bits"
+            )
         # The header of an AVI file has decoding times only, and its `start_time` ignores the delay of B-frames.
         if (ticks := _read_regular_ticks(stream) if "mp4" in container.format.name else None) is None:
             packets = (packet for packet in container.demux(stream) if packet.size and not packet.is_discard)

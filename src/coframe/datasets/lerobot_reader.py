@@ -18,6 +18,7 @@ from av.video.reformatter import VideoReformatter
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.images import configure_decoder, decode_image
 from coframe.datasets.reader import Frame, FrameHandler, LogError, MetadataReader, Values, Vectors, attribute_errors
+from coframe.datasets.row_times import NOMINAL_RATE, TIME_ASSUMPTIONS, describe_rate_conflict
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
@@ -73,7 +74,11 @@ def _get_file_version(path: Path) -> tuple[int, int, int]:
 def _parse_footer(path: Path, _version: object) -> Footer:
     with open_parquet(path) as file:
         metadata = file.metadata
-    column_index = [column.path for column in metadata.schema].index("episode_index")
+    if "episode_index" not in (names := [column.path for column in metadata.schema]):
+        raise LogError(
+            f"{path} has the columns {', '.join(names)}, expected episode_index with one integer in each row"
+        )
+    column_index = names.index("episode_index")
     episode_ranges = np.tile([-np.inf, np.inf], (metadata.num_row_groups, 1))
     for index in range(metadata.num_row_groups):
         statistics = metadata.row_group(index).column(column_index).statistics
@@ -105,6 +110,13 @@ class EpisodeRows(NamedTuple):
 
     def get_times(self, fps: float) -> Values:
         return self.columns["timestamp"][:, 0] if "timestamp" in self.columns else self.frame_indices / fps
+
+    def describe_rate_conflict(self, fps: float) -> str | None:
+        """Deleted rows leave gaps in both the times and the frame indices, which are no conflict."""
+        intervals = np.diff(self.get_times(fps)) / np.diff(self.frame_indices)
+        readings = (self.get_times(fps), np.append(0, np.cumsum(intervals)))
+        stored, per_index = (describe_rate_conflict("the column timestamp", times, 1 / fps) for times in readings)
+        return per_index and stored
 
 
 def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
@@ -232,7 +244,13 @@ def _iterate_images(path: Path, episode_index: int, key: str, rows: Sequence[int
     with open_parquet(path, metadata=footer.metadata) as file:
         for batch in file.iter_batches(_IMAGES_PER_BATCH, footer.find_row_groups(episode_index), [key], False):
             for row in selected_rows.intersection(range(first_row, first_row + len(batch))):
-                images[row] = batch[key][row - first_row]["bytes"].as_py()
+                cell = batch[key][row - first_row].as_py()
+                if not isinstance(cell, dict) or not cell.get("bytes"):
+                    raise LogError(
+                        f"{path}: a row of {key} is {cell!r:.80}, expected a struct with the image's `bytes`; "
+                        "embed the images, as LeRobot does when it saves an episode"
+                    )
+                images[row] = cell["bytes"]
             first_row += len(batch)
             while remaining_rows and remaining_rows[-1] in images:
                 yield images.pop(remaining_rows.pop())
@@ -247,6 +265,7 @@ class LeRobotReader(MetadataReader):
     cameras: tuple[str, ...]
     action_masks: ColumnMasks
     state_masks: ColumnMasks
+    time_assumption: str | None
 
     def read_vectors(self, location: Location, frames: range) -> Vectors:
         rows = read_rows(self.root, location, [*self.action_masks, *self.state_masks])
@@ -255,7 +274,13 @@ class LeRobotReader(MetadataReader):
                 join_columns(masks, len(frames), lambda key: rows.columns[key][frames.start : frames.stop])
                 for masks in (self.action_masks, self.state_masks)
             )
-        return Vectors(rows.get_times(self.fps)[frames.start : frames.stop], actions, states)
+        if self.time_assumption is None and (conflict := rows.describe_rate_conflict(self.fps)):
+            raise LogError(
+                f"{self.root}: episode {location.episode_index}: {conflict}; "
+                f"add {' or '.join(TIME_ASSUMPTIONS)} to `assume`"
+            )
+        times = rows.frame_indices / self.fps if self.time_assumption == NOMINAL_RATE else rows.get_times(self.fps)
+        return Vectors(times[frames.start : frames.stop], actions, states)
 
     def list_files(self, location: Location) -> list[Path]:
         return [self.root / path for path in location.list_paths()]

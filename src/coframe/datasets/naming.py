@@ -15,6 +15,9 @@ VECTOR_KINDS: tuple[VectorKind, ...] = ("action", "state")
 
 _MAX_LISTED_NAMES = 40
 _WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
+# A depth_camera has color streams too.
+_DEPTH_WORD = re.compile(r"\b(depths?|depthmaps?|depthimage|disparity)\b(?! (cam|camera|sensor)\b)")
+_COLOR_WORD = re.compile(r"\b(color|colour|rgb)\b")
 _GENERIC_CAMERA_WORDS = frozenset(
     (
         "obs",
@@ -71,6 +74,16 @@ def find_counterparts(names: tuple[str, ...], candidates: tuple[str, ...]) -> tu
     return tuple(map(find_counterpart, names))
 
 
+def is_depth_name(name: str) -> bool:
+    """For images whose encoding can be that of a camera. The last part that says depth or color decides."""
+    for part in reversed(re.split(r"[./]", name)):
+        if _DEPTH_WORD.search(words := " ".join(split_words(part))):
+            return True
+        if _COLOR_WORD.search(words):
+            break
+    return False
+
+
 def is_same_camera(first: str, second: str) -> bool:
     """Whether one name ends with the other, without the parts that any camera has, such as image_raw."""
 
@@ -78,7 +91,7 @@ def is_same_camera(first: str, second: str) -> bool:
         return [part for part in re.split(r"[./]", name) if not _GENERIC_CAMERA_WORDS.issuperset(split_words(part))]
 
     shorter, longer = sorted(map(list_parts, (first, second)), key=len)
-    return longer[-len(shorter) :] == shorter
+    return longer[-len(shorter) :] == shorter and is_depth_name(first) == is_depth_name(second)
 
 
 def list_camera_words(name: str) -> list[str]:
@@ -162,12 +175,17 @@ def format_rename_advice(old: str, new: str) -> str:
 
 
 def has_several_cameras(names: Iterable[str]) -> bool:
-    return sum("depth" not in split_words(name) for name in names) > 1
+    return sum(not is_depth_name(name) for name in names) > 1
 
 
 def choose_default_camera(path: Path, names: Sequence[str], allow_any_camera: bool) -> str:
     """Return the only one of `names` that is not a depth map, or with `allow_any_camera` the first."""
-    names = [name for name in names if "depth" not in split_words(name)] or names
+    if names and all(map(is_depth_name, names)):
+        raise LogError(
+            f"{path} has only images that are named as depth maps: {format_names(names)}; if one is a camera's, "
+            "set `camera` to it"
+        )
+    names = [name for name in names if not is_depth_name(name)]
     return _choose_key(path, "camera", None, names[:1] if allow_any_camera else names)
 
 

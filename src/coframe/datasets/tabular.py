@@ -5,6 +5,7 @@ from itertools import compress
 
 import numpy as np
 
+from coframe.datasets.clock_columns import find_clock_labels
 from coframe.datasets.naming import VectorKind, describe_nan_columns, name_columns
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import Columns, LogError, Recording, Values
@@ -19,23 +20,26 @@ def select_columns(
     labels_by_key: Mapping[str, Sequence[str | int]],
     iterate_episode_values: Callable[[str], Iterable[Values]],
 ) -> tuple[Columns, ColumnMasks]:
-    """Leave out the columns that are NaN in all episodes. Reads episodes only until every column has had a number."""
+    """Leave out clocks, and columns that are NaN in all episodes. Reads episodes until each column has had a number."""
     masks, selected_labels = {}, {}
     for key, labels in labels_by_key.items():
-        has_number, row_count = np.zeros(len(labels), bool), 0
+        has_number, sample = np.zeros(len(labels), bool), np.empty((0, len(labels)))
         for values in iterate_episode_values(key):
             if values.shape[1] == len(labels):
                 has_number |= ~np.isnan(values).all(axis=0)
-                row_count += len(values)
+                sample = max(sample, values, key=len)
             if has_number.all():
                 break
-        if row_count == 0:
+        if len(sample) == 0:
             has_number[:] = True  # No episode is readable, and each reports its own cause.
         if not has_number.any():
             raise LogError(f"{recording.path}: {key} is always NaN, expected numbers")
         if not has_number.all():
             recording.notes.append(describe_nan_columns(key, compress(labels, ~has_number)))
-        masks[key], selected_labels[key] = has_number.tolist(), list(compress(labels, has_number))
+        samples = {label: (column, None) for label, column in compress(zip(labels, sample.T, strict=True), has_number)}
+        clock_labels = find_clock_labels(recording.path, key, samples, options, recording.notes)
+        masks[key] = [label in samples and label not in clock_labels for label in labels]
+        selected_labels[key] = list(compress(labels, masks[key]))
     return name_columns(recording.path, kind, options, selected_labels), masks
 
 

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import product
 from typing import Any
@@ -11,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.datasets.assumptions import choose_assumption, format_image_layout
-from coframe.datasets.images import convert_to_rgb, decode_image
+from coframe.datasets.images import convert_to_rgb, decode_image, is_16_bit_gray_png
 from coframe.datasets.options import LogOptions
-from coframe.datasets.reader import ChoiceError, Frame, FrameHandler, attribute_errors
+from coframe.datasets.reader import ChoiceError, Frame, FrameHandler, LogError, attribute_errors
 from coframe.datasets.ros.bag import Topic
 from coframe.datasets.ros.container import Times
 from coframe.datasets.ros.decoding import get_data, get_fields
@@ -24,6 +25,8 @@ _ALIASES = {"8uc1": "mono8", "8uc3": "bgr8", "8uc4": "bgra8", "yuv422": "uyvy", 
 _INTERLEAVED_ENCODING = re.compile(r"(rgba?|bgra?|mono(?=8)|bayer_(?:rggb|bggr|gbrg|grbg))(8|16)")
 # image_transport's subscribers disagree on "compressed rgb8"; see journal/dependency-review.md.
 _UNSETTLED_ORDER = re.compile(r"compressed rgb|^8uc[34]")
+# Also within the format of a compressed image or a video, which names the original encoding.
+_DEPTH_ENCODING = re.compile(r"(16[us]|32[fs]|64f)c1|compresseddepth|\bz16\b|^mono16$")
 _ALIGNMENTS = (2, 4, 8, 16, 32, 64, 128)
 _MAX_UNSET_CHROMA = 16
 _YUV_FORMATS = {"uyvy": "uyvy422", "yuyv": "yuyv422", "nv12": "nv12", "nv21": "nv21"}
@@ -118,6 +121,18 @@ def convert_raw_image(fields: dict[str, Any], assumptions: Sequence[str] = ()) -
     return convert_to_rgb(pixels)[..., :: -1 if layout.startswith("bgr") else 1]
 
 
+def _get_description(fields: dict[str, Any]) -> str:
+    return str(fields.get("format") or fields.get("encoding")).lower()
+
+
+def has_depth_maps(topic: Topic, times: Times) -> bool:
+    """Whether the first message has one channel of 16 bits or more."""
+    with suppress(LogError), attribute_errors(topic.name):  # Reading the camera reports it.
+        fields = get_fields(next(topic.iterate_messages(int(times[0]), int(times[0]))).decode())
+        return bool(_DEPTH_ENCODING.search(_get_description(fields))) or is_16_bit_gray_png(get_data(fields))
+    return False
+
+
 def convert_image(fields: dict[str, Any], assumptions: Sequence[str]) -> Frame:
     """Convert a sensor_msgs or Foxglove image, raw or compressed."""
     if "encoding" in fields:
@@ -172,7 +187,11 @@ class Camera:
     def from_topic(cls, topic: Topic, times: Times, options: LogOptions) -> "Camera":
         message = next(topic.iterate_messages(int(times[0]), int(times[-1])))
         fields = get_fields(message.decode())
-        description = str(fields.get("format") or fields.get("encoding")).lower()
+        if _DEPTH_ENCODING.search(description := _get_description(fields)):
+            raise LogError(
+                f"{message.path}: {topic.name}: the encoding is {fields.get('format') or fields['encoding']!r}, as "
+                "that of a depth map, expected color or 8-bit gray; set `camera` to another topic"
+            )
         if codec := find_codec(fields):
             return cls(
                 topic,

@@ -9,6 +9,7 @@ from functools import lru_cache, partial
 from typing import Any
 
 import zstandard
+from rosbags.interfaces import Nodetype
 from rosbags.typesys import Stores, get_types_from_idl, get_types_from_msg, get_typestore
 from rosbags.typesys.msg import normalize_msgtype
 from rosbags.typesys.store import Typestore
@@ -19,6 +20,7 @@ _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"  # A CDR message starts with a zero byte inste
 _IDL_SEPARATOR = re.compile(r"^={80}\nIDL: .*\n", re.MULTILINE)
 # rosbags' IDL grammar has no preprocessor. A bag's definition already holds the text of every included file.
 _IDL_DIRECTIVE = re.compile(r"^[ \t]*#.*$", re.MULTILINE)
+_FIELD_LINE = re.compile(r"([\w/<=\[\]]+\s+\w+)\s*(=)?")  # The equals sign makes it a constant.
 # SQLite bags before ROS 2 Iron store no definitions. These common types are absent from the standard type store.
 _EXTRA_DEFINITIONS = {
     "foxglove_msgs/msg/CompressedVideo": "builtin_interfaces/Time timestamp\nstring frame_id\nuint8[] data\n"
@@ -41,25 +43,68 @@ def _deserialize_cdr(store: Typestore, data: bytes, typename: str) -> Any:
     return message
 
 
+def _reduce_definition(text: str) -> str:
+    """Keep what determines the encoding. rosbags' grammar refuses some constants and defaults that ROS accepts."""
+    lines = []
+    for line in (line.partition("#")[0].strip() for line in text.split("\n")):
+        if set(line) == {"="}:
+            lines.append("=" * 80)
+        elif not (match := _FIELD_LINE.match(line)):
+            lines.append(line)
+        elif not match[2]:
+            lines.append(match[1])
+    return "\n".join(lines) + "\n"
+
+
+def _select_types(types: dict[str, Any], type_name: str, is_byte_signed: bool) -> dict[str, Any]:
+    """Return the types that `type_name` needs. rosbags reads `byte` as ROS 1's int8, but in ROS 2 it is a uint8."""
+    selected: dict[str, Any] = {}
+
+    def convert_field(description: Any) -> Any:
+        node_type, value = description
+        if node_type in (Nodetype.ARRAY, Nodetype.SEQUENCE):
+            return node_type, (convert_field(value[0]), value[1])
+        name = value if node_type == Nodetype.NAME else value[0]
+        if name.rpartition("/")[2] in ("wstring", "wchar", "float128"):
+            raise ValueError(
+                f"{type_name} has a {name.rpartition('/')[2]} field, which is not read; record the values in a message "
+                "without one"
+            )
+        if node_type == Nodetype.NAME:
+            add_type(name)
+        return (node_type, ("uint8", 0)) if name == "byte" and not is_byte_signed else description
+
+    def add_type(name: str) -> None:
+        if name not in types:
+            raise ValueError(
+                f"the bag has no definition of {name}; where it is installed, `ros2 bag convert` to MCAP adds it"
+            )
+        if name not in selected:
+            constants, fields = selected[name] = types[name]
+            selected[name] = constants, [(field, convert_field(description)) for field, description in fields]
+
+    add_type(type_name)
+    return selected
+
+
 @lru_cache(64)
 def _create_decoder(type_name: str, encoding: str, definition_encoding: str, definition: bytes) -> Callable[..., Any]:
     if encoding == "json":
         return json.loads  # Unlike msgspec, it accepts the NaN that Python's recorders write.
     if encoding not in ("cdr", "ros1"):
         raise ValueError(f"the message encoding is {encoding!r}, expected cdr, ros1 or json")
-    type_name, store = normalize_msgtype(type_name), get_typestore(Stores.EMPTY if definition else Stores.ROS2_HUMBLE)
+    type_name, store = normalize_msgtype(type_name), get_typestore(Stores.EMPTY)
+    text = "\n".join(re.split(r"\r\n?|\n", definition.decode(errors="replace").replace("\ufeff", "")))
+    types: dict[str, Any] = dict(store.fielddefs if definition else get_typestore(Stores.ROS2_HUMBLE).fielddefs)
     if not definition:
         for name, text in _EXTRA_DEFINITIONS.items():
-            store.register(get_types_from_msg(text, name))
+            types |= get_types_from_msg(text, name)
     elif definition_encoding == "ros2idl":
-        texts = filter(str.strip, _IDL_SEPARATOR.split(_IDL_DIRECTIVE.sub("", definition.decode())))
-        store.register({name: fields for text in texts for name, fields in get_types_from_idl(text).items()})
+        for part in filter(str.strip, _IDL_SEPARATOR.split(_IDL_DIRECTIVE.sub("", text))):
+            types |= get_types_from_idl(part)
     else:
-        store.register(get_types_from_msg(definition.decode(), type_name))
-    if type_name not in store.types:
-        raise ValueError(
-            f"the bag has no definition of {type_name}; where it is installed, `ros2 bag convert` to MCAP adds it"
-        )
+        types |= get_types_from_msg(_reduce_definition(text), type_name)
+    store.register(_select_types(types, type_name, is_byte_signed=encoding == "ros1"))
     deserialize = partial(_deserialize_cdr, store) if encoding == "cdr" else store.deserialize_ros1
     return partial(deserialize, typename=type_name)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from coframe.datasets.assumptions import Ambiguity, choose_assumption
+from coframe.datasets.clock_columns import find_clock_labels
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.naming import (
     VectorKind,
@@ -33,7 +34,7 @@ from coframe.datasets.reader import (
     attribute_errors,
 )
 from coframe.datasets.ros.bag import BagIndex, get_format, index_bag
-from coframe.datasets.ros.camera import Camera
+from coframe.datasets.ros.camera import Camera, has_depth_maps
 from coframe.datasets.ros.clock import CLOCK_ASSUMPTIONS, Delays, compute_timing
 from coframe.datasets.ros.container import Channel, Mask, Times, estimate_period
 from coframe.datasets.ros.frame_times import BURSTS, UNCLEAR_CLOCK, time_frames
@@ -185,14 +186,15 @@ class _EpisodeFinder:
                 raise LogError(f"{path}: the messages of {name} have no numbers other than NaN, expected the {kind}")
             if nan_labels := [label for label in survey.columns if label not in survey.start_times]:
                 self._recording.notes.append(describe_nan_columns(name, nan_labels))
-            fields = [field for field in survey.columns.values() if field.label in survey.start_times]
+            clocks = frozenset(find_clock_labels(path, name, survey.samples, self._options, self._recording.notes))
+            fields = [field for label, field in survey.columns.items() if label in survey.samples.keys() - clocks]
             stored_labels[name] = [field.label for field in fields]
             labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
             delays = self._time_signal(name)
             start_times = tuple(
                 delays.convert_times(np.array([survey.start_times[label] for label in labels])).tolist()
             )
-            signal = Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels, start_times, delays)
+            signal = Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels, start_times, delays, clocks)
             self._drop_unset_frames(signal, sum(len(item.labels) for item in signals), survey.has_partial_messages)
             signals.append(signal)
         if topics and unmatched_paths:
@@ -311,8 +313,13 @@ def _index_episodes(
     recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool, optional_columns: _ColumnIndices
 ) -> None:
     path, channels = recording.path, sorted(bag.channels.values())
-    recording.available_cameras = [channel.topic for channel in channels if is_camera(channel)]
-    recording.cameras = choose_cameras(path, options, recording.available_cameras, allow_any_camera)
+    topics = [channel.topic for channel in channels if is_camera(channel)]
+    color_topics = [
+        name for name in topics if len(topics) == 1 or not has_depth_maps(bag.topics[name], bag.times[name])
+    ]
+    recording.available_cameras = color_topics or topics  # Reading a depth map names its encoding.
+    candidates = topics if options.camera else recording.available_cameras
+    recording.cameras = choose_cameras(path, options, candidates, allow_any_camera)
     channels = [channel for channel in channels if not is_camera(channel)]
     try:
         action_topics = _choose_action_topics(recording, options, channels)

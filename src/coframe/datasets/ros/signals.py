@@ -81,20 +81,27 @@ class Survey(NamedTuple):
     start_times: dict[str | int, int]  # When each column first has a value other than NaN.
     matched_field_paths: set[str]
     has_partial_messages: bool  # Some messages set only some of the columns, as with several publishers.
+    samples: dict[str | int, tuple[Values, Values]]  # The values of those columns in order, and their times in seconds.
 
 
 def survey_topic(topic: Topic, kind: VectorKind, field_paths: Sequence[str]) -> Survey:
     messages = [message for block in _sample_blocks(topic) for message in block]
     groups = list(_group_messages(messages, kind, field_paths))
-    survey = Survey({}, {}, set(), len({frozenset(field.label for field in group.fields) for group in groups}) > 1)
+    survey = Survey({}, {}, set(), len({frozenset(field.label for field in group.fields) for group in groups}) > 1, {})
+    parts: defaultdict[str | int, list[Values]] = defaultdict(list)
     for group in groups:
         times = np.array([messages[index].time for index in group.message_indices])
-        for field, has_number in zip(group.fields, ~np.isnan(group.values.T), strict=True):
+        for field, values in zip(group.fields, group.values.T, strict=True):
             survey.columns.setdefault(field.label, field)
             survey.matched_field_paths.update(filter(field.is_selected_by, field_paths))
-            if has_number.any():
+            if (has_number := ~np.isnan(values)).any():
+                parts[field.label].append(np.stack([values, times / 1e9]))
                 start_time = int(times[has_number].min())
                 survey.start_times[field.label] = min(start_time, survey.start_times.get(field.label, start_time))
+    for label, items in parts.items():
+        values, times = np.hstack(items)
+        order = np.argsort(times, kind="stable")
+        survey.samples[label] = values[order], times[order]
     return survey
 
 
@@ -134,6 +141,7 @@ class Signal:
     labels: tuple[str | int, ...]
     start_times: tuple[int, ...]  # Of each column. A read that starts earlier returns NaN for that column.
     delays: Delays  # All times of a signal are capture times.
+    clock_labels: frozenset[str | int]  # The columns that are left out although they have values.
 
     def iterate_update_times(self) -> Iterator[tuple[str | int, Times]]:
         """Yield each label with the sorted times of the messages that set it. Decodes the whole topic."""
@@ -159,7 +167,7 @@ class Signal:
             for (label, *_), column in zip(fields, group_values.T, strict=True):
                 if label in indices:
                     values[rows, indices[label]], is_set[rows, indices[label]] = column, True
-                elif not np.isnan(column).all():
+                elif label not in self.clock_labels and not np.isnan(column).all():
                     raise LogError(
                         f"{messages[rows[0]].path}: {self.topic.name} has a value for {label} after log time "
                         f"{first_time} ns, but not in the indexed messages; select columns with `{self.kind}_field`"
