@@ -79,4 +79,5 @@ def wait_for_text(browser: webdriver.Chrome, selector: str, expected: str, reloa
 def assert_page_is_inert(browser: webdriver.Chrome) -> None:
     assert not browser.find_elements(By.CSS_SELECTOR, "script, img")
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
-    assert browser.get_log("browser") == []  # The log would hold any breach of the content security policy.
+    # The log would hold any breach of the content security policy. The browser's own start page also writes to it.
+    assert [entry for entry in browser.get_log("browser") if not entry["message"].startswith("chrome://")] == []

@@ -81,6 +81,11 @@ def test_site_name_stays_text_in_the_browser(pool: BlockingPool, token: str, bro
     assert_page_is_inert(browser)
 
 
+def test_site_page_ignores_the_letter_case(pool: BlockingPool, token: str) -> None:
+    status, text = pool.send_request("GET", "/dashboard/site?name=Z%C3%9CRICH", f"Bearer {token}")
+    assert status == 200 and "<h1><bdi>Zürich</bdi></h1>" in text
+
+
 def test_open_round_has_a_page_that_names_the_missing_sites(pool: BlockingPool, token: str, browser: Chrome) -> None:
     log_in(browser, pool.credentials.identity.node_urls[0], token)
     browser.find_element(By.CSS_SELECTOR, "#tiles a").click()

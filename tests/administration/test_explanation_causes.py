@@ -96,13 +96,21 @@ def test_weakest_honest_delta_is_no_cause() -> None:
     assert list_named_sites([-0.001, -0.0007, 0.0004, 0.0008, 0.0041, 0.0044, 0.0142], 0.0055) == []
 
 
-@pytest.mark.xfail(strict=True, reason="one round cannot tell weak harm from an honest delta", raises=AssertionError)
+@pytest.mark.xfail(
+    strict=True,
+    reason="explain-thresholds: one round cannot tell weak harm from an honest delta",
+    raises=AssertionError,
+)
 def test_weakly_harmful_delta_is_named() -> None:
     """From the same run. The last site negates half or more of its actions."""
     assert list_named_sites([0.0006, 0.002, 0.003, 0.0036, 0.0132], 0.0182) == ["site 4"]
 
 
-@pytest.mark.xfail(strict=True, reason="the margins that spare healthy sites hide these", raises=AssertionError)
+@pytest.mark.xfail(
+    strict=True,
+    reason="error-reports-miss-sites: the margins that spare healthy sites hide these",
+    raises=AssertionError,
+)
 @pytest.mark.parametrize(("held_out", "training"), [(0.70, 0.70), (1.2, 0.45)], ids=["rotated_camera", "memorized"])
 def test_site_where_the_model_is_worse_has_a_finding(held_out: float, training: float) -> None:
     score = HeldOutScore(1, *(round(ratio * Q16_ONE) for ratio in (held_out, held_out, training, 0.45)))
@@ -149,7 +157,11 @@ async def test_refusal_four_rounds_late_stays_in_the_round_that_it_missed(tmp_pa
     assert {number: item.reason for number, item in index.get_site_history("site 0").items()} == {1: "late", 5: None}
 
 
-@pytest.mark.xfail(strict=True, reason="the median delta is harmful too, so none is an outlier", raises=AssertionError)
+@pytest.mark.xfail(
+    strict=True,
+    reason="explain-thresholds: the median delta is harmful too, so none is an outlier",
+    raises=AssertionError,
+)
 async def test_harmful_majority_of_old_sites_is_named() -> None:
     explanation = await explain_last_round([build_report(1, HONEST), build_report(2, POISONED, 0.1)], [HONEST, HONEST])
     assert any("site 9" in cause.description for cause in explanation.causes)

@@ -13,7 +13,7 @@ from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import GateConfig, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.pool_file import apply_changes, apply_sources, format_config, list_changes
+from coframe.protocol.pool_file import apply_changes, apply_sources, format_config, list_changes, list_ignored_keys
 from coframe.simulation.genesis import create_open_config
 
 CONFIG = PoolConfig(
@@ -105,3 +105,12 @@ def test_file_from_before_an_upgrade_is_refused_with_a_remedy(has_version_key: b
         apply_changes(upgraded, saved, "file")
     remainder = {key: value for key, value in saved.items() if key not in ("format_version", "gates", "audit")}
     assert apply_changes(upgraded, remainder, "file").rounds == old.rounds
+
+
+def test_keys_that_the_format_version_ignores_are_neither_printed_nor_applied() -> None:
+    config = create_open_config(MODEL_PRESETS["small"], Recipe())
+    gates = {"coalition_variance": 0.5, "full_rate_revisions": 4, "max_coalition_penalty": 4}
+    assert not gates.keys() & tomllib.loads(format_config(config))["gates"].keys()
+    assert apply_changes(config, {"gates": gates}, "file") == config
+    assert list_ignored_keys(config, {"gates": gates | {"max_penalty": 4}}) == [f"gates.{key}" for key in gates]
+    assert apply_changes(CONFIG, {"gates": {"full_rate_revisions": 4}}, "file").gates.full_rate_revisions == 4

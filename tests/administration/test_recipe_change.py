@@ -20,14 +20,14 @@ from tests.support.definitions import create_definition
 def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:
     expected = describe_config(create_definition(local_steps=20, quorum=1).config)["gates"]
     with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
-        pool.run_command("configure", "--set=gates.max_coalition_penalty=3", "--set=gates.regression_limit=1")
+        pool.run_command("configure", "--set=gates.max_penalty=3", "--set=gates.regression_limit=1")
         assert pool.run_json_command("configure")["gates"]["clip_norm"] > 2 * expected["clip_norm"]
         # A saved file repeats the previous limits. Only the one that was edited takes precedence.
         lines = pool.run_command("configure").replace("local_steps = 500", "local_steps = 20").splitlines()
         lines = ["residual_limit = 2" if line.startswith("residual_limit") else line for line in lines]
         (tmp_path / "pool.toml").write_text("\n".join(lines))
         assert "gates.clip_norm from" in pool.run_command("configure", tmp_path / "pool.toml")
-        chosen = {"max_coalition_penalty": 3, "regression_limit": 1, "residual_limit": 2}
+        chosen = {"max_penalty": 3, "regression_limit": 1, "residual_limit": 2}
         assert tomllib.loads(pool.run_command("configure"))["gates"] == expected | chosen
 
 

@@ -4,6 +4,8 @@ import asyncio
 import re
 from collections.abc import Awaitable, Callable
 
+import aiohttp
+import pytest
 from msgspec.structs import replace
 
 from coframe.node.settings import read_settings, save_settings
@@ -12,7 +14,7 @@ from coframe.site.capacity_monitor import record_pool_progress
 from coframe.site.notices import load_notices
 from tests.node.cluster.test_finality import fetch_dashboard
 from tests.support.pool import PoolFixture
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_for_log, wait_until
 
 REGIONS = ("eu", "eu", "us")
 REGION_CAUSE = "region us has no available node"
@@ -126,3 +128,21 @@ async def test_recovery_without_its_sites_is_named_until_they_return(tmp_path):
         await pool.enroll_sites("b")
         await pool.run_round(2)
         await wait_for_no_stall(pool)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=aiohttp.ClientConnectorError,
+    reason="no-page-without-quorum: a node opens its API port only once etcd has a quorum",
+)
+async def test_nodes_that_wait_for_an_absent_node_name_it_on_a_page(tmp_path):
+    async with PoolFixture(tmp_path / "pool", 3, starts_witness=False) as pool:
+        await pool.start_nodes()
+        for node_index in range(3):
+            pool.cluster.pause_node(node_index)  # So that none sees another one fail.
+        for node_index in range(3):
+            pool.cluster.kill_node(node_index)
+        for node_index in range(2):
+            pool.cluster.start_node(node_index)
+        await wait_for_log(pool.cluster, 0, cause := "nodes [2] may have the only current log")
+        assert cause in await fetch_dashboard(pool)

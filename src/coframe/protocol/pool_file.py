@@ -29,6 +29,10 @@ class Setting(NamedTuple):
     scale: int | None = None  # The stored integer per unit in the file; None for a count.
     choices: Any = None  # The ``Literal`` type of a setting that is text.
     optional_version: int | None = None  # From this format version on, 0 in the file stands for UNSET.
+    ignored_version: int | None = None  # From this format version on, it has no effect. Saved files still have it.
+
+    def is_ignored(self, version: int) -> bool:
+        return self.ignored_version is not None and version >= self.ignored_version
 
 
 SETTINGS: dict[str, dict[str, Setting]] = {
@@ -57,13 +61,12 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "regression_limit": Setting(("gates", "regression_limit"), Q16_ONE),
         "weight_decay": Setting(("gates", "weight_decay"), Q16_ONE),
         "momentum": Setting(("gates", "momentum"), Q16_ONE),
-        "full_rate_revisions": Setting(("gates", "full_rate_revisions")),
+        "full_rate_revisions": Setting(("gates", "full_rate_revisions"), ignored_version=5),
         "no_gain_weight": Setting(("gates", "review", "no_gain_weight"), FULL_WEIGHT),
         "max_penalty": Setting(("gates", "review", "max_penalty"), Q16_ONE),
         "steady_share_limit": Setting(("gates", "steady_share_limit"), optional_version=5),
-        # Version 5 ignores the next two. Saved files still have them.
-        "coalition_variance": Setting(("gates", "coalitions", "variance_limit"), Q16_ONE),
-        "max_coalition_penalty": Setting(("gates", "coalitions", "max_penalty"), Q16_ONE),
+        "coalition_variance": Setting(("gates", "coalitions", "variance_limit"), Q16_ONE, ignored_version=5),
+        "max_coalition_penalty": Setting(("gates", "coalitions", "max_penalty"), Q16_ONE, ignored_version=5),
     },
     "audit": {
         name: Setting(("audit", name)) for policy in AUDIT_POLICY_TYPES.values() for name in policy.__struct_fields__
@@ -158,7 +161,8 @@ def apply_sources(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], st
         # A chosen quorum replaces the whole default.
         values.setdefault("rounds.quorum_percent", (0, values["rounds.quorum"][1]))
     for name, (value, source) in values.items():
-        setting = _SETTINGS_BY_NAME[name]
+        if (setting := _SETTINGS_BY_NAME[name]).is_ignored(config.version):
+            continue
         if _read_setting(config, setting) is None and not setting.choices:
             remedy = "; run `coframe pool upgrade` first" if config.version < CONFIG_LAYOUT_VERSION else ""
             raise ConfigError(f"{source}: this pool of format version {config.version} has no {name}{remedy}")
@@ -172,6 +176,12 @@ def apply_sources(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], st
         except ValueError as error:
             raise ConfigError(f"{source}: {name} = {value} is out of range: {error}") from error
     return config
+
+
+def list_ignored_keys(config: PoolConfig, tables: Mapping[str, Any]) -> list[str]:
+    """Return the keys of ``tables`` that have no effect in the format version of ``config``."""
+    names = _flatten_tables(tables).keys() & _SETTINGS_BY_NAME.keys()
+    return sorted(name for name in names if _SETTINGS_BY_NAME[name].is_ignored(config.version))
 
 
 def _check_file_version(content: Mapping[str, Any], config: PoolConfig, source: str) -> None:
@@ -217,6 +227,8 @@ def _write_setting(config: PoolConfig, setting: Setting, stored: int | str) -> P
 
 def _read_setting(config: PoolConfig, setting: Setting) -> float | str | None:
     """Return None for a setting that the configuration's version does not have."""
+    if setting.is_ignored(config.version):
+        return None
     stored: int | str | msgspec.UnsetType = reduce(
         lambda value, name: getattr(value, name, msgspec.UNSET), setting.path, cast(Any, config)
     )

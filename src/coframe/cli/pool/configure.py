@@ -21,7 +21,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.organizations import count_organizations
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
+from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes, list_ignored_keys
 
 
 def configure_pool(
@@ -71,6 +71,9 @@ def configure_pool(
     else:
         run_with_client(credentials, read_config)
     before, after = attempts[-1]
+    for tables, source in sources:
+        if names := list_ignored_keys(after, tables):
+            click.echo(f"warning: {source}: format version {after.version} ignores {', '.join(names)}", err=True)
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
     if (after.audit, after.recipe) == (before.audit, before.recipe):  # An earlier release may have accepted them.

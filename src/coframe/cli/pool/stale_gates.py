@@ -29,7 +29,7 @@ def find_stale_gates(credentials: Path, requested: PoolConfig, file_gates: dict[
     if not file_gates or not (path := credentials / STALE_GATES_FILE_NAME).exists():
         return None
     record, values = read_message_file(path, StaleGates), _format_gates(requested, file_gates)
-    matches = {key: value for key, value in record.values.items() if key in file_gates and values[key] == value}
+    matches = {key: value for key, value in record.values.items() if key in file_gates and values.get(key) == value}
     # A file that was saved after the calibration has none of the values, except where an edit has set one back.
     if record.recipe_hash == hash_message(requested.recipe) or 2 * len(matches) <= len(record.values):
         return None
