@@ -11,4 +11,6 @@ Fetching only new events was rejected: a key starts with a log index and a node'
 
 **Test.** `tests/node/test_log_entries.py::test_reads_within_one_log_entry_are_downloaded_in_bounded_pages`
 
+With 3 million events on one node, the backup and `pool events --json` (572 MB) each had a peak of at most 134 MiB (`python -m benchmarks.cases.many_events 3000000`, one run). They took 138 s and 416 s on four heavily shared cores.
+
 **Cost.** Each backup still downloads all events, and a restore holds them in memory. 0.5.0 cannot read the new `events.json`.
