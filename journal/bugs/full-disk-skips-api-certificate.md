@@ -1,6 +1,6 @@
 # A node with a full disk never installed a rotated API certificate
 
-**Found by:** a second model testing the operator's tools of 0.5.0.
+**Found by:** a second model testing the operator's tools of 0.5.0 (`second operator 2`).
 
 **How it showed.** `rotate-api-authority` exited 0. No client could reach that node again, even once its disk had space.
 

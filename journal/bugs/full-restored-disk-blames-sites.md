@@ -1,6 +1,6 @@
 # A restored node without space for the weights named the running sites as missing
 
-**Found by:** a second model testing the operator's tools of 0.5.0.
+**Found by:** a second model testing the operator's tools of 0.5.0 (`second operator 6`).
 
 **How it showed.** `reconcile` advised `--abandon-sites`, which went back to the backup's weights.
 

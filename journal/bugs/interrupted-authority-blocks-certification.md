@@ -1,6 +1,6 @@
 # After an interrupted `rotate-api-authority`, no new node could be certified
 
-**Found by:** a second model testing the operator's tools of 0.5.0.
+**Found by:** a second model testing the operator's tools of 0.5.0 (`second operator 5`).
 
 **How it showed.** The command had written `authority/api.pem` and no key set. After a restore, `reconcile` waited without naming a cause.
 

@@ -1,6 +1,6 @@
 # An interrupted `remove-node` stopped the rounds, and the status showed no cause
 
-**Found by:** a second model testing the operator's tools of 0.5.0.
+**Found by:** a second model testing the operator's tools of 0.5.0 (`second operator 4`).
 
 **How it showed.** The command was killed after its request to go from three nodes to one. The nodes completed the removal, and no round opened again.
 

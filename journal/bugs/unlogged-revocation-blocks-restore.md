@@ -1,6 +1,6 @@
 # After an interrupted `rotate-node-key`, a restored pool refused every site's log
 
-**Found by:** a second model testing the operator's tools of 0.5.0.
+**Found by:** a second model testing the operator's tools of 0.5.0 (`second operator 1`).
 
 **How it showed.** The command had stored its chain but not sent it. After a later restore, the running sites counted as missing, and `--abandon-sites` gave up final revisions. The same followed if `replace-node` had revoked the second region's only key.
 
