@@ -197,6 +197,18 @@ class RoundReport:
                 )
         title = "The nodes, s after the last answer or the close"
         print_table(title, ("Node", "Span", "Of", "Start", "End"), sorted(rows, key=lambda row: row[3:]))
+        update_bytes = compute_quantile((span.tag for span in self.run.list_spans(["send_blob"], window)), 0.5)
+        starts_s = defaultdict(list)
+        for span in self.run.list_spans(["send_blob"], (origin_s, self.window[1])):
+            if span.tag == update_bytes:
+                starts_s[span.machine.name].append(span.start_s)
+        rows = [
+            (name, len(values), *list_quantiles(values, 1 / len(values), 0.5, 0.9, origin_s=origin_s))
+            for name, values in sorted(starts_s.items())
+        ]
+        print_table(
+            "A node begins to send the update, s after the same", ("Node", "Sites", "First", "50%", "90%"), rows
+        )
         times = [site.list_phase_times_s() for site in self.sites]
         phases = {name: [item[name] for item in times] for name in list(times[0])[-4:]}
         witnesses = [span for span in self.run.list_spans(["record_witness"], window) if span.duration_s > 0.002]
