@@ -116,7 +116,7 @@ async def test_a_verdict_is_written_once(store):
 async def open_round(ledger, record):
     previous = await ledger.get_state()
     opened = RoundState("open", previous.head, record, result=previous.result)
-    assert await ledger.open_round(previous, opened, await ledger.get_settings(), await ledger.get_membership_version())
+    assert await ledger.open_round(previous, opened, await ledger.get_settings(), await ledger.get_opening_version())
     return opened
 
 

@@ -93,7 +93,7 @@ async def replay_log(ledger) -> dict[str, bytes]:
 
 
 async def run_round(ledger, carryover=None, quorum=1):
-    previous, version = await ledger.get_state(), await ledger.get_membership_version()
+    previous, version = await ledger.get_state(), await ledger.get_opening_version()
     record = replace(RECORD_2, round_number=previous.round_number + 1, quorum=quorum)
     opened = RoundState("open", previous.head, record, result=previous.result)
     assert await ledger.open_round(previous, opened, await ledger.get_settings(), version)

@@ -16,6 +16,7 @@ DISPOSABLE_PREFIXES = {
     "results/": "derived from the logged round states, or replaced by `round_lost`",
     "member_keys/": "derived from the logged members",
     "membership_version": "only compared, and rewritten by each recovery",
+    "join_version": "only compared, together with membership_version",
     "member_generations/": "only compared, and a rate limit",
     "completed_requests/": "a repeated request is still checked against the logged members and settings",
     "slots/": "the sites submit again, and an audit that a recovery interrupts is no offense",

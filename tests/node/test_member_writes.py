@@ -76,7 +76,7 @@ async def get_members(store):
 
 async def open_round(store):
     ledger = Ledger(store, NODE_KEYS)
-    previous, version = await ledger.get_state(), await ledger.get_membership_version()
+    previous, version = await ledger.get_state(), await ledger.get_opening_version()
     opened = RoundState("open", previous.head, replace(RECORD_2, round_number=1))
     return await ledger.open_round(previous, opened, await ledger.get_settings(), version)
 
@@ -95,11 +95,14 @@ async def test_each_member_change_except_a_rotation_fails_an_opening_in_progress
     assert await open_round(store) == (change == "rotation")
 
 
-async def test_join_fails_an_opening_in_progress(store, membership):
+async def test_join_fails_no_opening_in_progress_but_outdates_each_cached_member_list(store, membership):
     await membership.put_members([Member("new", invitation_hash=hash_bytes(bytes(32)))])
     watch = asyncio.create_task(membership.run())
     store.before_commit = partial(membership.redeem_invitation, hash_bytes(bytes(32)), "4" * 64)
-    assert not await open_round(store)
+    version = await Ledger(store, NODE_KEYS).get_membership_version()
+    assert await open_round(store)
+    assert (await get_members(store))["new"].public_key == "4" * 64
+    assert await Ledger(store, NODE_KEYS).get_membership_version() != version
     watch.cancel()
 
 

@@ -187,7 +187,7 @@ class Opener:
             self._log_blocking_cause(self.damage, is_error=True)
             return None
         config, report = await self._records.get_config(settings.config), await self._records.get_latest_report(state)
-        membership_version = await self._ledger.get_membership_version()
+        opening_version = await self._ledger.get_opening_version()
         try:
             inputs = await self._builder.inputs.read_inputs(state, settings)
         except UnauthorizedChangeError as error:
@@ -195,23 +195,24 @@ class Opener:
                 self._log_blocking_cause(describe_unauthorized_state(str(error)), is_error=True)
             raise
         roster = await self._builder.build_roster(state, settings, inputs.members)
-        writes: list[Awaitable[object]] = [self._records.store_bytes(inputs.proof)] if inputs.proof else []
-        if report is None or report.record.roster != describe_roster(roster):
-            writes.append(self._records.store_message(roster))
-        await asyncio.gather(*writes)
-        reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)
         secret = secrets.token_hex(32)
         record = await self._builder.build_record(state, inputs, roster, secret)
         signed = await self._gather_signatures(
             Proposal(record, secret, inputs.anchor.position if inputs.anchor else "")
         )
+        # Nothing deletes these blobs, so an attempt that gets no second signature must not store them.
+        writes: list[Awaitable[object]] = [self._records.store_bytes(inputs.proof)] if inputs.proof else []
+        if report is None or report.record.roster != describe_roster(roster):
+            writes.append(self._records.store_message(roster))
+        await asyncio.gather(*writes)
+        reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)
         is_revert = inputs.settings.revert_to is not None
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         opened = replace(opened, signatures=state.signatures).with_signatures([signed])
         base_roster = report.record.roster if report else None
         puts = await build_opening_record(self._records, record, roster, inputs.proof, base_roster)
         if not await self._ledger.open_round(
-            state, opened, settings, membership_version, inputs.conditions, {**inputs.puts, **puts}
+            state, opened, settings, opening_version, inputs.conditions, {**inputs.puts, **puts}
         ):
             return None
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)

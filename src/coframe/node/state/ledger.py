@@ -5,6 +5,7 @@ attempt of the same write committed after it timed out. No compared value ever r
 rounds and slots only advance, and settings and members have a generation.
 """
 
+import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -82,6 +83,7 @@ STATE_KEY = "round"  # This key and the next are watched as prefixes, so no othe
 SETTINGS_KEY = "settings"
 REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
 MEMBERSHIP_VERSION_KEY = "membership_version"  # Changes with each member write that an opening must not miss.
+JOIN_VERSION_KEY = "join_version"  # Changes with each join. An opening omits those that commit after its read.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
@@ -362,16 +364,16 @@ class Ledger:
         previous: RoundState,
         opened: RoundState,
         settings: PoolSettings,
-        membership_version: bytes | None,
+        opening_version: bytes | None,
         conditions: Mapping[str, bytes | None] | None = None,
         puts: Mapping[str, bytes] | None = None,
     ) -> bool:
-        """``membership_version`` must have been read before the members from which the roster was built."""
+        """``opening_version`` must have been read before the members from which the roster was built."""
         expected = {
             **(conditions or {}),
             STATE_KEY: encode_message(previous),
             SETTINGS_KEY: encode_message(settings),
-            MEMBERSHIP_VERSION_KEY: membership_version,
+            MEMBERSHIP_VERSION_KEY: opening_version,
             **await self._require_signatures(opened, opened.require_record()),
         }
         puts = {**(puts or {}), STATE_KEY: encode_message(opened)}
@@ -625,8 +627,14 @@ class Ledger:
     async def get_member(self, name: str) -> Member | None:
         return await self._get_message(MEMBER_PREFIX + name, Member)
 
-    async def get_membership_version(self) -> bytes | None:
+    async def get_opening_version(self) -> bytes | None:
+        """Return a value that changes with each member write, except a join or a member's own key rotation."""
         return await self._metadata.get(MEMBERSHIP_VERSION_KEY)
+
+    async def get_membership_version(self) -> bytes:
+        """Return a value that changes with each member write, except a member's own key rotation."""
+        versions = await asyncio.gather(self.get_opening_version(), self._metadata.get(JOIN_VERSION_KEY))
+        return b"/".join(version or b"" for version in versions)
 
     async def is_key_withdrawn(self, name: str, round_number: int) -> bool:
         """Return whether an administrator revoked or replaced the key of site ``name`` during ``round_number``."""
@@ -678,8 +686,8 @@ class Ledger:
     ) -> bool:
         """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record.
 
-        ``is_rotation`` marks a member's change of its own key, which it can repeat at will. Such a write neither fails
-        an opening in progress nor excuses an unanswered audit. ``is_own_key`` marks that or a join.
+        ``is_rotation`` marks a member's change of its own key, which it can repeat at will. Such a write excuses no
+        unanswered audit. ``is_own_key`` marks that or a join, neither of which fails an opening in progress.
         """
         request_hash = await self._metadata.get(REQUEST_HASH_KEY)
         build_records = partial(build_indexed_records, request_hash, build_change(request_hash, changes))
@@ -695,7 +703,7 @@ class Ledger:
                 index_key = MEMBER_KEY_PREFIX + member.public_key
                 expected[index_key], puts[index_key] = None, member.name.encode()
         if not is_rotation:
-            puts[MEMBERSHIP_VERSION_KEY] = hash_bytes(
+            puts[JOIN_VERSION_KEY if is_own_key else MEMBERSHIP_VERSION_KEY] = hash_bytes(
                 b"".join(key.encode() + b"=" + puts[key] for key in keys)
             ).encode()
             withdrawn_names = [member.name for previous, member in changes if withdraws_site_key(previous, member)]

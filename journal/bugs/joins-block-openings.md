@@ -1,0 +1,16 @@
+# No round opened while invited sites joined
+
+`limits 4` of 0.5.0. **Found by:** a model testing large pools.
+
+**How it showed.** With 8,000 invited sites, of which two a second joined, no round opened for 90 s. Each attempt left 4 MB in round 0, which nothing collects.
+
+**Cause.** A join changed `membership_version`, which an opening reads first and compares last, about 1.5 s later. Each attempt stored its roster and its padded proof before it asked for signatures.
+
+**Fix.** A join changes `join_version` instead, which only the nodes' caches of the members compare. An opening omits a later join, as it omits a key rotation, and the next round has that site.
+An attempt stores its blobs only once the second region has signed, so an outage of the other regions leaks nothing either.
+
+**Tests.** `tests/node/test_member_writes.py::test_join_fails_no_opening_in_progress_but_outdates_each_cached_member_list` and `tests/node/test_opener.py`
+
+**Cost.** One metadata record, and one more read beside that of `membership_version`.
+
+**What remains.** A signed attempt that then loses to an administrator's change, to another node or to a crash still leaves its roster and its proof. No site can cause that, but nothing collects them.
