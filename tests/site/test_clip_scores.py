@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from coframe.site.clip_scores import estimate_ratio
+from coframe.site.clip_scores import ClipRatios, Estimate, estimate_ratio
 from tests.logs.writers import write_random_logs
 from tests.site.test_commands import run_command
 
@@ -34,3 +34,9 @@ async def test_only_a_score_of_every_window_is_titled_all_episodes(site_director
     for name in ("one_step", "five_step"):
         difference = abs(sample[f"{name}_ratio"] - complete[f"{name}_ratio"])
         assert 0 < difference < 4 * sample[f"{name}_standard_error"]
+
+
+def test_shuffled_actions_are_compared_with_the_rotated_ones():
+    unrotated = Estimate(1.25, 0)
+    assert ClipRatios(unrotated, unrotated, 1.25, 0.5, 0.25).action_gap == 0.75
+    assert ClipRatios(unrotated, unrotated, 1.25, None, None).action_gap == 0

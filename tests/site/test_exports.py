@@ -190,7 +190,8 @@ async def test_every_export_scores_the_logged_values_as_evaluate_does(pool, site
     (score,) = json.loads(await run_command("site", "evaluate", 1, "-d", site_directory, "--episodes", "*", "--json"))
     assert (score["rotated_ratio"] is not None) == (variant.options == SAME_NAMES)
     expected = score["rotated_ratio"] or score["one_step_ratio"]
-    assert expected < 0.7
+    assert expected < 0.7 and not score["ignores_actions"]
+    assert (score["rotated_five_step_ratio"] is None) == (score["rotated_ratio"] is None)
     logs_path.unlink()  # The export of a published revision needs no logs once the daemon has matched them.
     await run_command("model", "export", site_directory / "command", "--credentials", site_directory)
     for name in ("daemon", "command"):

@@ -27,8 +27,14 @@ class Estimate(NamedTuple):
 class ClipRatios(NamedTuple):
     one_step: Estimate
     five_step: Estimate
-    shuffled: float  # The 1-step ratio with the actions of other windows.
+    shuffled: float  # The 1-step ratio with the actions of other windows, after the action map.
     rotated: float | None  # The 1-step ratio with the action map.
+    rotated_five_step: float | None
+
+    @property
+    def action_gap(self) -> float:
+        """How much the right actions lower the 1-step ratio of the model that the site trains and exports."""
+        return self.shuffled - (self.one_step.value if self.rotated is None else self.rotated)
 
 
 def estimate_ratio(errors: NDArray[np.float64], divisors: NDArray[np.float64], total_count: int) -> Estimate:
@@ -71,7 +77,8 @@ def measure_clips(model: ModelConfig, weights: Int32Array, sample: ClipSample, t
             return [estimate_ratio(errors, divisors, sample.total_clip_count) for errors, divisors in sums]
 
         one_step, five_step = estimate_ratios(clips)
-        rotated = None if action_map is None else estimate_ratios([map_episodes(clip, action_map) for clip in clips])
-        return ClipRatios(
-            one_step, five_step, estimate_ratios(shuffled)[0].value, rotated[0].value if rotated else None
-        )
+        shuffled_ratio = estimate_ratios([map_episodes(clip, action_map) for clip in shuffled])[0].value
+        if action_map is None:
+            return ClipRatios(one_step, five_step, shuffled_ratio, None, None)
+        rotated = estimate_ratios([map_episodes(clip, action_map) for clip in clips])
+        return ClipRatios(one_step, five_step, shuffled_ratio, rotated[0].value, rotated[1].value)

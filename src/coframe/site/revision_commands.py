@@ -43,7 +43,7 @@ class RevisionScore:
     revision_hash: str
     one_step_ratio: float
     five_step_ratio: float
-    shuffled_ratio: float  # The 1-step ratio with the actions of other transitions.
+    shuffled_ratio: float  # The 1-step ratio with the actions of other transitions, after the action rotation.
     ignores_actions: bool
     measure: str  # "feature", or "latent" for a model without a decoder.
     rotated_ratio: float | None  # The 1-step ratio with the site's action rotation, if it uses one.
@@ -54,6 +54,7 @@ class RevisionScore:
     one_step_standard_error: float | None  # 0 unless ``is_sample``. None for a sample of one clip.
     five_step_standard_error: float | None
     has_camera_adapter: bool  # Every ratio includes it.
+    rotated_five_step_ratio: float | None
 
 
 @dataclass(frozen=True)
@@ -138,7 +139,7 @@ async def evaluate_revisions(
                 ratios.one_step.value,
                 ratios.five_step.value,
                 ratios.shuffled,
-                ratios.shuffled - ratios.one_step.value < MIN_ACTION_GAP,
+                ratios.action_gap < MIN_ACTION_GAP,
                 "feature" if config.model.has_decoder else "latent",
                 ratios.rotated,
                 is_held_out,
@@ -148,6 +149,7 @@ async def evaluate_revisions(
                 ratios.one_step.standard_error,
                 ratios.five_step.standard_error,
                 camera is not None,
+                ratios.rotated_five_step,
             )
         )
     return scores

@@ -69,7 +69,7 @@ def compare_revisions(
             score.measure,
             _format_ratio(score, score.one_step_ratio, score.one_step_standard_error),
             _format_ratio(score, score.five_step_ratio, score.five_step_standard_error),
-            *map(format_number, (score.shuffled_ratio, score.rotated_ratio)),
+            *map(format_number, (score.shuffled_ratio, score.rotated_ratio, score.rotated_five_step_ratio)),
         )
         for score in scores
     ]
@@ -81,6 +81,7 @@ def compare_revisions(
         ">5-step ratio",
         ">shuffled actions",
         ">rotated actions",
+        ">rotated 5-step",
     ]
     last = scores[-1]
     subject = "held-out episodes" if last.is_held_out else "selected episodes"
