@@ -6,7 +6,7 @@
 
 **Cause.** The HDF5 reader computed times from row indices. The LeRobot reader took each episode's period from `fps` alone.
 
-**Fix.** `datasets/hdf5_times.py` finds the dataset of times by its name, and its unit by its suffix or its intervals. In both readers, a rate that differs by over 10% from the nominal one is ambiguous: `frames_at_stored_times` or `frames_at_nominal_rate`. Always trusting the timestamps was rejected, because a simulator's recorder stores the wall clock. LeRobot's index times three episodes, and all if one of those conflicts; every read checks its own episode.
+**Fix.** `datasets/hdf5_times.py` finds the dataset of times by its name, and its unit by its suffix or its intervals. `datasets/lerobot_times.py` prefers such a feature to `timestamp`, which LeRobot computes from the frame index. In both readers, a rate that differs by over 10% from the nominal one is ambiguous: `frames_at_stored_times` or `frames_at_nominal_rate`. Always trusting the timestamps was rejected, because a simulator's recorder stores the wall clock. LeRobot's index times three episodes, and all if one of those conflicts; every read checks its own episode.
 
 **Test.** `tests/logs/test_stored_times.py`
 

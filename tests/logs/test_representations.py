@@ -59,6 +59,8 @@ def test_clock_of_a_message_is_no_action_or_state(tmp_path, name, compute_value)
     [
         ("ramp_time", lambda index: 0.5 + index // 10),
         ("encoder_count", lambda index: 37 * index),
+        ("joint_t", lambda index: (index / 20) ** 2),
+        ("x", lambda index: 150 + index / 10),
         ("counter_torque", lambda index: index / 3),
         ("rad_per_sec", lambda index: index / 10),
     ],

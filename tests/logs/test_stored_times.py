@@ -54,10 +54,13 @@ def test_hdf5_times_are_used_unless_the_nominal_rate_contradicts_them(tmp_path, 
     assert read_rates(tmp_path, assume=tuple(BOTH[: fps == 50])) == [37, 37]
 
 
-@pytest.mark.parametrize("format_name", ["aloha", "robomimic", "lerobot"])
+@pytest.mark.parametrize("format_name", ["aloha", "robomimic", "lerobot", "lerobot_feature"])
 def test_either_reading_of_a_conflict_can_be_chosen(tmp_path, format_name):
     if format_name == "lerobot":
         write_lerobot(tmp_path, [7.4])
+    elif format_name == "lerobot_feature":
+        episode = {"top": writers.create_frames(0, 30), "action": writers.create_actions(0, 30)}
+        writers.write_lerobot_episodes(tmp_path, [episode | {"observation.timestamp_ms": ROWS[:, None] / 7.4e-3}])
     else:
         write_hdf5(tmp_path, {"obs/timestamp": ROWS / 7.4}, 20, format_name == "aloha")
     assert list_offered_assumptions(tmp_path) == BOTH
@@ -93,7 +96,9 @@ def test_unusable_hdf5_times_need_the_nominal_rate(tmp_path, datasets):
     assert read_rates(tmp_path, assume=tuple(BOTH[1:])) == [50, 50]
 
 
-@pytest.mark.parametrize("datasets", [{"timestamp": 0.0 * ROWS}, {"t": ROWS}, {"inference_time": ROWS % 3}])
+@pytest.mark.parametrize(
+    "datasets", [{"timestamp": 0.0 * ROWS}, {"t": ROWS}, {"T": np.ones((30, 16))}, {"inference_time": ROWS % 3}]
+)
 def test_placeholders_frame_numbers_and_durations_leave_the_nominal_rate(tmp_path, datasets):
     write_hdf5(tmp_path, datasets, np.array([50]))
     assert read_rates(tmp_path) == [50, 50]

@@ -70,9 +70,21 @@ def test_picture_hashes_of_hevc_are_checked(tmp_path):
     assert count_silent_changes(tmp_path / "a.mp4", "libx265", {"x265-params": f"hash=1:{X265_PARAMETERS}"}) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a video without picture hashes has no checksum")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="damage-without-checksum: a video without picture hashes has no checksum"
+)
 def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
     assert count_silent_changes(tmp_path / "a.mp4", *CODECS["hevc"]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage-without-checksum: a stop has the same zeros")
+def test_unwritten_hdf5_action_rows_between_written_ones_are_found(tmp_path):
+    writers.write_aloha(tmp_path, (30,))
+    with h5py.File(tmp_path / "episode_0.hdf5", "a") as file:
+        values = file.pop("action")[:]
+        actions = file.create_dataset("action", values.shape, values.dtype)
+        actions[:10], actions[20:] = values[:10], values[20:]
+    assert list_offered_assumptions(tmp_path) == ["zero_rows_are_recorded"]
 
 
 def check_left_out(path, assumption):
@@ -101,7 +113,9 @@ def test_surplus_frames_at_the_start_of_one_video_are_found(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a centered command has equal statistics either way"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="flipped-sign-or-swapped-arms: a centered command has equal statistics either way",
 )
 def test_flipped_sign_without_a_state_is_refused(tmp_path):
     def open_signed_logs(name, sign):
@@ -237,7 +251,9 @@ def test_shortened_episode_whose_range_ends_at_the_only_regular_keyframe_is_not_
     check_left_out(tmp_path, "missing_frames_at_end")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both arms have equal statistics")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="flipped-sign-or-swapped-arms: both arms have equal statistics"
+)
 def test_swapped_arms_that_move_alike_are_refused(tmp_path):
     def open_ordered_logs(name, order):
         episode = create_episode(0)

@@ -12,7 +12,7 @@ from coframe.datasets.reader import LogError, Values
 UNITS_S = {"s": 1.0, "sec": 1.0, "seconds": 1.0, "ms": 1e-3, "msec": 1e-3}
 UNITS_S |= {"us": 1e-6, "usec": 1e-6, "ns": 1e-9, "nsec": 1e-9}
 STAMP_WORDS = frozenset(("stamp", "stamps", "timestamp", "timestamps", "utime"))
-TIME_WORDS = STAMP_WORDS | {"clock", "epoch", "t", "time", "times", "ts", "uptime", "walltime"}
+TIME_WORDS = STAMP_WORDS | {"clock", "epoch", "t", "time", "times", "timestep", "timesteps", "ts", "uptime", "walltime"}
 
 _ASSUMPTION = "clocks_are_inputs"
 _TIME_PARTS = frozenset(("sec", "secs", "seconds", "nanos", "nanosec", "nanoseconds", "nsec", "nsecs", "usec"))
@@ -21,7 +21,7 @@ _COUNTER_WORDS = frozenset(
     ("alive", "cnt", "count", "counter", "cycle", "frame", "id", "idx", "index", "no", "num", "number", "step", "tick")
 )
 _UNIX_TIMES_S = 1.2e9, 2.1e9  # From 2008 to 2036.
-_MIN_UPTIME_S = 100
+_MIN_UPTIME_S = 1000
 _MIN_VALUE_COUNT = 4
 
 
@@ -34,7 +34,7 @@ def _follows_log_time(values: Values, times_s: Values) -> bool:
     """A robot can move by 1 or 1,000 units a second, so at those rates the values must also be large."""
     slope = (values[-1] - values[0]) / (times_s[-1] - times_s[0]) if times_s[-1] > times_s[0] else 0
     return any(
-        abs(slope * unit - 1) < 0.05 and (unit < 1e-3 or values[0] * unit > _MIN_UPTIME_S) for unit in UNITS_S.values()
+        abs(slope * unit - 1) < 0.01 and (unit < 1e-3 or values[0] * unit > _MIN_UPTIME_S) for unit in UNITS_S.values()
     )
 
 
@@ -54,7 +54,8 @@ def _is_clock(name: str, values: Values, times_s: Values | None) -> bool:
         return False
     if _is_unix_time(values) or (last_word == "counter" and (steps > 0).mean() > 0.5):
         return True
-    has_time_name = bool(TIME_WORDS.intersection(words))
+    is_steady = (np.abs(steps - np.median(steps)) < np.median(steps) / 4).mean() > 0.8
+    has_time_name = bool((TIME_WORDS if is_steady else TIME_WORDS - {"t"}).intersection(words))  # T also names a joint.
     is_advancing = (steps > 0).mean() > 0.5
     return bool(
         is_advancing and (has_time_name or (times_s is not None and _follows_log_time(values, times_s[is_set])))

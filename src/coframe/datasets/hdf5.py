@@ -23,7 +23,7 @@ from coframe.datasets.hdf5_links import (
     list_linked_files,
     open_file,
 )
-from coframe.datasets.hdf5_times import TimeColumn, convert_times, iterate_time_keys, time_episode
+from coframe.datasets.hdf5_times import convert_times, iterate_time_keys, time_episode
 from coframe.datasets.images import convert_to_rgb, decode_image
 from coframe.datasets.naming import (
     VectorKind,
@@ -48,6 +48,7 @@ from coframe.datasets.reader import (
     Vectors,
     attribute_errors,
 )
+from coframe.datasets.row_times import TimeColumn
 from coframe.datasets.tabular import ColumnMasks, join_columns, select_columns
 
 _ACTION_KEYS = ("action", "actions", "base_action")

@@ -1,6 +1,5 @@
 """Finds the dataset that holds the times of an HDF5 episode's frames. No format defines its name or its unit."""
 
-import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -8,26 +7,22 @@ import h5py
 import numpy as np
 
 from coframe.datasets.assumptions import choose_assumption
-from coframe.datasets.clock_columns import STAMP_WORDS, TIME_WORDS, UNITS_S
-from coframe.datasets.naming import list_camera_words, split_words
+from coframe.datasets.clock_columns import STAMP_WORDS, TIME_WORDS
+from coframe.datasets.naming import split_words
 from coframe.datasets.reader import Values
 from coframe.datasets.row_times import (
     NOMINAL_RATE,
     STORED_TIMES,
     TIME_ASSUMPTIONS,
+    TimeColumn,
+    choose_unit,
     describe_rate_conflict,
     is_same_period,
     measure_period,
+    rank_time_key,
 )
 
-_GENERIC_WORDS = TIME_WORDS | {*UNITS_S, "capture", "frame", "frames", "meta", "ros", "sim", "system", "unix", "wall"}
-_TYPICAL_PERIOD_S = 0.05  # The nearest unit gives from 0.63 to 632 fps.
 _MAX_DEPTH = 4
-
-
-class TimeColumn(NamedTuple):
-    key: str
-    unit_s: float
 
 
 class FrameTiming(NamedTuple):
@@ -53,12 +48,6 @@ def iterate_time_keys(group: h5py.Group, parents: frozenset[str], prefix: str = 
                 yield key
 
 
-def _rank_key(key: str, camera: str) -> int:
-    """Return 0 for the times of `camera`, 1 for those of the rows, and 2 for those of another source."""
-    words, camera_words = ({*list_camera_words(name)} - _GENERIC_WORDS for name in (key, camera))
-    return 2 if words and words != camera_words else int(not words)
-
-
 def _read_times(dataset: h5py.Dataset, frames: range, row_count: int) -> Values | str:
     """Return the times of `frames`, or else why the dataset cannot hold them."""
     if dataset.dtype.kind not in "fiu" or dataset.shape not in ((row_count,), (row_count, 1), (row_count, 2)):
@@ -71,16 +60,6 @@ def _read_times(dataset: h5py.Dataset, frames: range, row_count: int) -> Values 
         for index in np.flatnonzero(~(np.diff(times) > 0) | ~np.isfinite(times[1:] + times[:-1]))[:1]:
             return f"are {times[index]} and {times[index + 1]} from row {frames[index]}, expected ascending times"
     return times
-
-
-def _choose_unit(key: str, times: Values, nominal_period_s: float | None) -> float | None:
-    """Return the seconds in one unit of `times`, or None for frame numbers without a rate."""
-    if unit_s := UNITS_S.get(split_words(key)[-1]):
-        return unit_s
-    if (interval := float(np.median(np.diff(times)))) == 1 and times[0] < 1e9:
-        return nominal_period_s
-    expected_s = nominal_period_s or _TYPICAL_PERIOD_S
-    return min(UNITS_S.values(), key=lambda unit_s: abs(math.log(interval * unit_s / expected_s)))
 
 
 def time_episode(
@@ -96,15 +75,18 @@ def time_episode(
     for rank in range(3) if assumption != NOMINAL_RATE and len(frames) > 1 else ():
         clocks: list[tuple[TimeColumn, Values]] = []
         problem = None
-        for key in (key for key in keys if _rank_key(key, camera_key) == rank):
+        for key in (key for key in keys if rank_time_key(key, camera_key) == rank):
             times = _read_times(group[key], frames, len(group[camera_key]))
+            # Another name, such as inference_time, can be that of a duration, and another sensor has its own rows.
+            is_clock = not (STAMP_WORDS | ({"time", "times"} if rank < 2 else set())).isdisjoint(split_words(key))
             if isinstance(times, str):
-                # Another name, such as inference_time, can be that of a duration, and another sensor has its own rows.
-                if rank < 2 or (
-                    STAMP_WORDS.intersection(split_words(key)) and len(group[key]) == len(group[camera_key])
-                ):
+                if is_clock and (rank < 2 or len(group[key]) == len(group[camera_key])):
                     problem = f"the timestamps in {key} {times}"
-            elif np.ptp(times) and (unit_s := _choose_unit(key, times, nominal_period_s)):
+            elif (
+                (is_clock or rank < 2 or nominal_period_s)
+                and np.ptp(times)
+                and (unit_s := choose_unit(key, times, nominal_period_s))
+            ):
                 clocks.append((TimeColumn(key, unit_s), times * unit_s))
         if problem and not clocks:
             return FrameTiming(None, None, problem, (NOMINAL_RATE,))

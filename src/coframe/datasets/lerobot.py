@@ -20,6 +20,7 @@ from coframe.datasets.disk_cache import describe_metadata
 from coframe.datasets.images import is_depth_pixel_format
 from coframe.datasets.lerobot_alignment import Alignment, VideoAligner, VideoClaim, index_video
 from coframe.datasets.lerobot_reader import LeRobotReader, Location, VideoLocation, open_parquet, read_footer, read_rows
+from coframe.datasets.lerobot_times import time_episodes
 from coframe.datasets.naming import (
     VectorKind,
     choose_action_keys,
@@ -40,7 +41,7 @@ from coframe.datasets.reader import (
     attribute_errors,
     describe_lfs_pointer,
 )
-from coframe.datasets.row_times import NOMINAL_RATE, STORED_TIMES, TIME_ASSUMPTIONS, measure_period
+from coframe.datasets.row_times import TIME_ASSUMPTIONS
 from coframe.datasets.store import find_files
 from coframe.datasets.tabular import ColumnMasks, select_columns
 
@@ -48,7 +49,6 @@ _INDEX_KEYS = ("timestamp", "frame_index", "episode_index", "index", "task_index
 _DTYPE = re.compile(r"video|image|string|bool\w*|(float|u?int)\d*")
 _EPISODE_INDEX = re.compile(rb'{"episode_index": ?(\d{1,18}),')
 _MAX_REPORTED_UNLISTED_COUNT = 100_000
-_TIMED_EPISODE_COUNT = 3  # Unless one of them has another rate. Reading any other episode checks its rate too.
 
 
 def _flatten_names(names: Any) -> list[Any]:
@@ -372,30 +372,6 @@ def _add_episodes(
             recording.episodes.append(LogEpisode(name, str(root), location.frame_count, 1 / fps, aligned))
 
 
-def _check_frame_rates(recording: Recording, fps: float, assumption: str | None) -> None:
-    """Leave out the episodes whose timestamps contradict `fps`, or with STORED_TIMES give them their own period."""
-
-    def find_conflict(episode: LogEpisode) -> str | None:
-        with suppress(LogError):  # Reading the episode's frames reports it.
-            return read_rows(recording.path, episode.location, []).describe_rate_conflict(fps)
-        return None
-
-    episodes = recording.episodes
-    sample = episodes[:: max(1, -(-len(episodes) // _TIMED_EPISODE_COUNT))]
-    if assumption == NOMINAL_RATE or (assumption is None and not any(map(find_conflict, sample))):
-        return
-    recording.episodes = []
-    for episode in episodes:
-        if (conflict := find_conflict(episode)) is None:
-            recording.episodes.append(episode)
-        elif assumption == STORED_TIMES:
-            period_s = measure_period(read_rows(recording.path, episode.location, []).get_times(fps))
-            recording.episodes.append(episode._replace(frame_period_s=period_s))
-        else:
-            message = f"{recording.path}: episode {episode.name}: {conflict}"
-            recording.ambiguous.append(Ambiguity(episode.name, message, episode.frame_count, TIME_ASSUMPTIONS))
-
-
 def _note_unlisted_files(recording: Recording, locations: Sequence[Location]) -> None:
     root, listed_paths = recording.path, {path for location in locations for path in location.list_paths()}
     has_video = any(video and location.frame_count for location in locations for video in location.videos)
@@ -481,7 +457,8 @@ def index_recording(
         _note_unlisted_files(recording, locations)
     else:
         _keep_subset(recording, locations, subset)
-    _check_frame_rates(recording, info.fps, time_assumption := choose_assumption(options.assume, *TIME_ASSUMPTIONS))
+    time_assumption = choose_assumption(options.assume, *TIME_ASSUMPTIONS)
+    time_column = time_episodes(recording, keys, info.fps, time_assumption)
 
     def iterate_episode_values(key: str) -> Iterator[Values]:
         for episode in recording.episodes:
@@ -496,6 +473,6 @@ def index_recording(
     recording.actions, action_masks = select_vector("action", action_keys)
     recording.states, state_masks = select_vector("state", state_keys)
     recording.reader = LeRobotReader(
-        metadata_version, root, info.fps, cameras, action_masks, state_masks, time_assumption
+        metadata_version, root, info.fps, cameras, action_masks, state_masks, time_assumption, time_column
     )
     return recording

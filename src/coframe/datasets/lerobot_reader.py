@@ -18,7 +18,7 @@ from av.video.reformatter import VideoReformatter
 from coframe.datasets.disk_cache import describe_files
 from coframe.datasets.images import configure_decoder, decode_image
 from coframe.datasets.reader import Frame, FrameHandler, LogError, MetadataReader, Values, Vectors, attribute_errors
-from coframe.datasets.row_times import NOMINAL_RATE, TIME_ASSUMPTIONS, describe_rate_conflict
+from coframe.datasets.row_times import NOMINAL_RATE, TIME_ASSUMPTIONS, TimeColumn, describe_rate_conflict
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
@@ -111,12 +111,14 @@ class EpisodeRows(NamedTuple):
     def get_times(self, fps: float) -> Values:
         return self.columns["timestamp"][:, 0] if "timestamp" in self.columns else self.frame_indices / fps
 
-    def describe_rate_conflict(self, fps: float) -> str | None:
+    def get_stored_times(self, fps: float, column: TimeColumn | None) -> Values:
+        return self.columns[column.key][:, 0] * column.unit_s if column else self.get_times(fps)
+
+    def describe_rate_conflict(self, fps: float, column: TimeColumn | None) -> str | None:
         """Deleted rows leave gaps in both the times and the frame indices, which are no conflict."""
-        intervals = np.diff(self.get_times(fps)) / np.diff(self.frame_indices)
-        readings = (self.get_times(fps), np.append(0, np.cumsum(intervals)))
-        stored, per_index = (describe_rate_conflict("the column timestamp", times, 1 / fps) for times in readings)
-        return per_index and stored
+        times, key = self.get_stored_times(fps, column), f"the column {column.key if column else 'timestamp'}"
+        gapless_times = np.append(0, np.cumsum(np.diff(times) / np.diff(self.frame_indices)))
+        return describe_rate_conflict(key, gapless_times, 1 / fps) and describe_rate_conflict(key, times, 1 / fps)
 
 
 def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
@@ -266,20 +268,23 @@ class LeRobotReader(MetadataReader):
     action_masks: ColumnMasks
     state_masks: ColumnMasks
     time_assumption: str | None
+    time_column: TimeColumn | None  # None for `timestamp`.
 
     def read_vectors(self, location: Location, frames: range) -> Vectors:
-        rows = read_rows(self.root, location, [*self.action_masks, *self.state_masks])
+        time_keys = [self.time_column.key] if self.time_column else []
+        rows = read_rows(self.root, location, [*self.action_masks, *self.state_masks, *time_keys])
         with attribute_errors(self.root / location.data_path):
             actions, states = (
                 join_columns(masks, len(frames), lambda key: rows.columns[key][frames.start : frames.stop])
                 for masks in (self.action_masks, self.state_masks)
             )
-        if self.time_assumption is None and (conflict := rows.describe_rate_conflict(self.fps)):
+        if self.time_assumption is None and (conflict := rows.describe_rate_conflict(self.fps, self.time_column)):
             raise LogError(
                 f"{self.root}: episode {location.episode_index}: {conflict}; "
                 f"add {' or '.join(TIME_ASSUMPTIONS)} to `assume`"
             )
-        times = rows.frame_indices / self.fps if self.time_assumption == NOMINAL_RATE else rows.get_times(self.fps)
+        is_nominal = self.time_assumption == NOMINAL_RATE
+        times = rows.frame_indices / self.fps if is_nominal else rows.get_stored_times(self.fps, self.time_column)
         return Vectors(times[frames.start : frames.stop], actions, states)
 
     def list_files(self, location: Location) -> list[Path]:

@@ -1,12 +1,52 @@
 """Compares the times that a recording stores for its rows with its nominal frame rate: LeRobot and HDF5."""
 
+import math
+from typing import NamedTuple
+
 import numpy as np
 
+from coframe.datasets.clock_columns import TIME_WORDS, UNITS_S
+from coframe.datasets.naming import list_camera_words, split_words
 from coframe.datasets.reader import Values
 from coframe.datasets.ros.container import estimate_period
 from coframe.datasets.steps import STEP_TOLERANCE
 
 STORED_TIMES, NOMINAL_RATE = TIME_ASSUMPTIONS = "frames_at_stored_times", "frames_at_nominal_rate"
+
+_GENERIC_WORDS = TIME_WORDS - {"timestep", "timesteps"} | {
+    *UNITS_S,
+    "capture",
+    "frame",
+    "frames",
+    "meta",
+    "ros",
+    "sim",
+    "system",
+    "unix",
+    "wall",
+}
+_TYPICAL_PERIOD_S = 0.05  # The nearest unit gives from 0.63 to 632 fps.
+
+
+class TimeColumn(NamedTuple):
+    key: str
+    unit_s: float
+
+
+def rank_time_key(key: str, camera: str) -> int:
+    """Return 0 for the times of `camera`, 1 for those of the rows, and 2 for those of another source."""
+    words, camera_words = ({*list_camera_words(name)} - _GENERIC_WORDS for name in (key, camera))
+    return 2 if words and words != camera_words else int(not words)
+
+
+def choose_unit(key: str, times: Values, nominal_period_s: float | None) -> float | None:
+    """Return the seconds in one unit of `times`, or None for frame numbers without a rate."""
+    if unit_s := UNITS_S.get(split_words(key)[-1]):
+        return unit_s
+    if (interval := float(np.median(np.diff(times)))) == 1 and times[0] < 1e9:
+        return nominal_period_s
+    expected_s = nominal_period_s or _TYPICAL_PERIOD_S
+    return min(UNITS_S.values(), key=lambda unit_s: abs(math.log(interval * unit_s / expected_s)))
 
 
 def measure_period(times_s: Values) -> float:
