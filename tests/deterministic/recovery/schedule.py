@@ -149,7 +149,9 @@ class RecoverySchedule:
         for site in late_sites:
             site.start()
         self._start_command(self._wait_for_service)
-        if gone_sites and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
+        # A reissue during a rotation leaves the previous daemon without its enrollment's last key, so it is gone too.
+        has_lost_key = any(task.done() and not task.result() for task in self._rotations.values())
+        if (gone_sites or has_lost_key) and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
             await self._start_command(self._force_discontinuity)
             await asyncio.sleep(ABSENCE_S * self._world.random.random())
         for site in gone_sites:

@@ -64,8 +64,8 @@ class RestartableSite:
         if self.pending is not None:
             self.pending.is_excused = True
 
-    async def rotate_key(self, key_name: str) -> None:
-        """As ``coframe site rotate-key`` does, store the log before the previous key is deleted."""
+    async def rotate_key(self, key_name: str) -> bool:
+        """As ``coframe site rotate-key`` does, store the log before the previous key is deleted. False if refused."""
         key, following = get_key(key_name), create_client(self._pool, self.name, key_name)
         rotation = key.sign_message(KeyRotation(self._pool.identity.pool_id, self.name, key.public_key))
         with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
@@ -78,6 +78,7 @@ class RestartableSite:
             if self._process is not None:
                 self.stop()
                 self.start()
+        return self.key_name == key_name
 
     async def _run(self) -> None:
         client = create_client(self._pool, self.name, self.key_name)
