@@ -8,6 +8,7 @@ import uvloop
 
 from coframe.cli.addresses import parse_address
 from coframe.cli.logging_setup import configure_logging
+from coframe.concurrency.thread_failures import exit_on_thread_failure
 from coframe.protocol.config_files import ConfigError
 from coframe.site.monitoring import serve_monitoring
 from coframe.site.startup import run_site
@@ -25,6 +26,7 @@ def run_agent(
     except ConfigError as error:
         raise ConfigError(f"--metrics-address: {error}") from error
     configure_logging(as_json)
+    exit_on_thread_failure()
     # KeyboardInterrupt would wait for the training thread, and the state on disk needs no clean-up.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     uvloop.run(run_with_monitoring())

@@ -19,6 +19,7 @@ import uvloop
 
 from coframe.concurrency.processes import raise_open_file_limit
 from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.thread_failures import exit_on_thread_failure
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.node_directory import reload_key_pairs
 from coframe.node.workers.liveness import send_heartbeats
@@ -80,6 +81,7 @@ def configure_process(log_level: str, **log_fields: object) -> None:
     # A mapped file that is truncated or unreadable, such as metadata.sqlite-shm, raises SIGBUS and no exception.
     # The handler writes the signal and the faulting thread's stack as plain text; the signal then ends the process.
     faulthandler.enable(STDERR_DESCRIPTOR, all_threads=False)
+    exit_on_thread_failure()
     os.umask(0o077)
     raise_open_file_limit()
 
