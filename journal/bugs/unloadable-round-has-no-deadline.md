@@ -7,6 +7,7 @@
 **Cause.** The round's clock starts only once a node has loaded the inputs, and the node retried for ever.
 
 **Fix.** A node that has failed to load them aborts the round 30 s after its deadline, unless a majority runs it. The message names the log event with the cause, and no site gets an offense.
+The first version also aborted a round whose record one host had forged, which an existing test caught. A record without two regions' signatures is neither run nor aborted.
 
 **Test.** `tests/deterministic/test_wrong_replies.py::test_round_ends_although_nodes_cannot_load_its_inputs`
 

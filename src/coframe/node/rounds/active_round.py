@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from weakref import WeakSet
@@ -42,7 +43,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.commitments import verify_commitment
 from coframe.protocol.encoding import OLDEST_TRAINABLE_VERSION, decode_message
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
 
@@ -163,7 +164,9 @@ class RoundFollower:
 
     async def _serve_round(self, state: RoundState) -> bool:
         def log_failure(error: Exception, _: int) -> None:
-            self.failed_round_number = state.round_number
+            with suppress(IntegrityError):  # An abort would put a forged record into a report.
+                require_endorsed_record(self._keys.trust_root, state)
+                self.failed_round_number = state.round_number
             logger.warning("round_preparation_failed", round=state.round_number, error=str(error))
 
         if self.active is None:
