@@ -222,7 +222,11 @@ def test_idle_start_key_of_an_earlier_release_decides_only_at_its_first_match(tm
     assert len(list_held_out_names(tmp_path)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its key in 0.3.0 equals that of a new episode")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="held-out-after-upgrade-from-0-3: its key in 0.3.0 equals that of a new episode",
+)
 def test_returning_episode_with_the_start_of_another_held_out_episode_stays_held_out(tmp_path):
     write_idle_episodes(path := tmp_path / "absent.hdf5", 1, 2)
     open_legacy_site_with_an_idle_episode(tmp_path)

@@ -187,7 +187,11 @@ def test_reencoded_runs_of_a_script_keep_the_sides_of_their_names_after_an_upgra
     assert list_held_out_names(tmp_path) == {"3_0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no key without pixels except the name")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="held-out-after-upgrade-from-0-3: 0.3.0 stored no key without pixels except the name",
+)
 def test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade(tmp_path):
     write_legacy_site(tmp_path)
     renumber_episodes(tmp_path)

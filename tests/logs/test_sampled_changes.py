@@ -3,10 +3,12 @@
 import json
 import shutil
 from collections import Counter
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
+import h5py
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coframe.datasets import LogOptions, LogSource, MismatchError, listing, open_logs
 from coframe.datasets.catalog import Catalog
@@ -16,13 +18,17 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.log_usage import load_log_usage
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
+from coframe.storage.record_file import read_record, write_record
 from tests.logs import bag_writers, two_arms
 from tests.logs.indexed_writers import list_image_messages
 from tests.logs.test_large_logs import (
     ARMS_OPTIONS,
+    ARMS_TRANSITION_COUNT,
     FRAME_COUNT,
     arms_stem,  # noqa: F401 (A fixture.)
     collect_training_frames,
+    count_usable_transitions,
+    draw_directories,
     draw_recordings,
     logs_directory,  # noqa: F401 (A fixture.)
     lower_limits,
@@ -239,3 +245,79 @@ def test_stored_listing_is_replaced_if_its_recordings_were_moved(tmp_path, logs_
 def test_partial_download_of_a_large_data_set_has_all_present_episodes(tmp_path):
     write_data_set(tmp_path / "logs", 3, listed_count=20_000)
     assert site_inputs.open_site_logs(tmp_path, SiteSettings(tmp_path / "logs", logs=ARMS_OPTIONS)).episode_count == 3
+
+
+def test_command_with_other_logs_does_not_change_the_sides_of_the_site(tmp_path, logs_directory, monkeypatch):
+    write_files(tmp_path / "own", range(1000, 1010))
+    (tmp_path / "site.toml").write_text(f'data = "{tmp_path / "own"}"\n')
+    read_sides(tmp_path, data_name="own")
+    stored_sides = (tmp_path / site_inputs.HELD_OUT_FILE_NAME).read_bytes()
+    lower_limits(monkeypatch)
+    with open_source(tmp_path):
+        assert (tmp_path / site_inputs.HELD_OUT_FILE_NAME).read_bytes() == stored_sides
+
+
+def write_demos(path, factors):
+    """Write one robomimic episode for each of `factors`, which multiplies its actions."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with h5py.File(path, "w") as file:
+        file.require_group("data").attrs["fps"] = 30
+        for index, factor in enumerate(factors):
+            episode = two_arms.create_episode([len(str(path.parent.name)), index])
+            file[f"data/demo_{index}/obs/top"] = episode["top"]
+            file[f"data/demo_{index}/actions"] = episode["action"] * factor
+
+
+@pytest.mark.parametrize("kind", ["data set", "file", "file in a record of 0.5.0"])
+def test_unit_is_ambiguous_until_the_episode_is_removed_from_its_recording(tmp_path, monkeypatch, arms_stem, kind):
+    def write_recording(factors):
+        if kind == "data set":
+            shutil.rmtree(tmp_path / "logs/11", ignore_errors=True)
+            two_arms.write_logs(tmp_path / "logs/11/set", range(200, 200 + len(factors)), factor=max(factors))
+        else:
+            write_demos(tmp_path / "logs/11/later.hdf5", factors)
+
+    first_name, later_name = ("first", "set") if kind == "data set" else ("first.hdf5", "later.hdf5")
+    if kind == "data set":
+        two_arms.write_logs(tmp_path / "logs/0/first", [100])
+    else:
+        write_demos(tmp_path / "logs/0/first.hdf5", [1])
+    options = replace(ARMS_OPTIONS, action_names=None if kind == "data set" else tuple(two_arms.JOINTS))
+    write_recording([1, 180 / np.pi])
+    draw_directories(monkeypatch, first_name, [later_name, first_name])
+    with pytest.raises(MismatchError, match="the unit is ambiguous"):
+        count_usable_transitions(tmp_path, arms_stem, options)
+    if kind.endswith("0.5.0"):
+        record = read_record(path := tmp_path / site_inputs.UNIT_AMBIGUITY_FILE_NAME, dict)
+        write_record(path, {key: record[key] for key in ("options_hash", "episode_path", "message")})
+    write_recording([1, 180 / np.pi, 1])
+    for _ in ("changed", "checked"):
+        shutil.rmtree(tmp_path / site_inputs.CACHE_DIRECTORY_NAME)
+        with pytest.raises(MismatchError, match="the unit is ambiguous"):
+            count_usable_transitions(tmp_path, arms_stem, options)
+    write_recording([1, 1])
+    assert count_usable_transitions(tmp_path, arms_stem, options) >= ARMS_TRANSITION_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="slow-episodes-in-another-unit: no drawn episode shows the unit"
+)
+def test_slow_episode_in_degrees_is_not_trained_on_before_a_batch_has_a_fast_one(tmp_path, monkeypatch, arms_stem):
+    for name, seed, factor in (("0/set", 100, 1), ("1/set", 101, 0.03 * 180 / np.pi), ("1/fast", 102, 180 / np.pi)):
+        two_arms.write_logs(tmp_path / "logs" / name, [seed], factor=factor)
+    draw_directories(monkeypatch, "set", ["set"])
+    with suppress(MismatchError):
+        assert count_usable_transitions(tmp_path, arms_stem) <= ARMS_TRANSITION_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: no key of the copy is equal"
+)
+def test_copy_of_a_held_out_episode_with_other_actions_and_pixels_is_not_trained_on(tmp_path):
+    write_files(tmp_path / "logs", range(3))
+    shutil.copy(tmp_path / "logs/0/0.hdf5", tmp_path / "logs/copy.hdf5")
+    with h5py.File(tmp_path / "logs/copy.hdf5", "a") as file:
+        images, actions = file["data/demo_0/obs/top_image"], file["data/demo_0/actions"]
+        images[:], actions[:] = images[:] ^ 1, actions[:].round(2)
+    training, _ = read_sides(tmp_path, logs=LogOptions(held_out=("0/0.hdf5",)))
+    assert training.isdisjoint(read_frames(tmp_path / "logs/copy.hdf5"))

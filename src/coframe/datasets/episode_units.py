@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -10,13 +11,15 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from coframe.datasets.disk_cache import derive_key
+from coframe.datasets.discovery import Findings, FoundRecording, find_module_name
+from coframe.datasets.disk_cache import derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import IndexedEpisode
+from coframe.datasets.index import open_logs
 from coframe.datasets.logs import Logs, is_match
 from coframe.datasets.naming import VECTOR_KINDS, VectorKind
 from coframe.datasets.progress import ProgressLog
 from coframe.datasets.ranges import MAX_MAGNITUDE_RATIO, MAX_SAMPLED_MAGNITUDE_RATIO, find_unit_ratio
-from coframe.datasets.reader import LogError, Vectors
+from coframe.datasets.reader import EpisodeSubset, LogError, StoreUnavailableError, Vectors, require_store
 from coframe.datasets.store import parse_source
 from coframe.model.inputs import InputSpecification
 from coframe.protocol.encoding import Digest, Message, hash_bytes
@@ -25,6 +28,7 @@ from coframe.storage.record_file import read_record, write_record
 
 _FRAMES_PER_SEGMENT = 64
 _MAX_SEGMENT_COUNT = 16
+_MAX_RENUMBERING_COUNT = 1024  # The episodes before one of a data set that are checked again with it.
 
 _MaxRatios = Sequence[tuple[VectorKind, float]]  # The first that an episode exceeds is reported.
 
@@ -42,6 +46,28 @@ class UnitAmbiguity(Message, frozen=True):
     options_hash: Digest  # Of the options that can resolve it.
     episode_path: bytes
     message: str
+    recording_paths: tuple[bytes, ...] = ()  # Empty in a record of release 0.5.0.
+    episode_index: int | None = None  # In a data set.
+    files_version: bytes = b""  # Of the files in which a second check has found the episode.
+
+
+def _find_recording(record: UnitAmbiguity) -> FoundRecording | None:
+    """Return the episodes that must be checked again after a change, or None if the record does not tell them."""
+    paths = tuple(parse_source(os.fsdecode(path)) for path in record.recording_paths or [record.episode_path])
+    if (index := record.episode_index) is not None:
+        indices = frozenset(range(index + 1)[-_MAX_RENUMBERING_COUNT:])
+        return FoundRecording("lerobot", paths, EpisodeSubset(2**32, indices))
+    module_name = find_module_name(paths[0].name)
+    return (
+        FoundRecording(module_name, paths)
+        if module_name and (record.recording_paths or module_name == "hdf5")
+        else None
+    )
+
+
+def _describe_version(record: UnitAmbiguity, found: FoundRecording) -> bytes:
+    version = describe_files([parse_source(os.fsdecode(record.episode_path)), *found.paths[1:]])
+    return version + describe_metadata(found.paths[0]) if found.subset else version
 
 
 def _hash_unit_options(logs: Logs) -> str:
@@ -70,9 +96,45 @@ class UnitAmbiguityFile:
         is_current = is_listed and record.options_hash == _hash_unit_options(logs) and path.exists()
         return record.message if is_current else None
 
+    def check_changed_recording(self, logs: Logs, inputs: InputSpecification) -> None:
+        """Delete the record if its recording has changed, and has no episode in a larger unit any more."""
+        if self.load_message(logs) is None:
+            return
+        try:
+            record = read_record(self._path, UnitAmbiguity)
+            if (found := _find_recording(record)) is None:
+                return
+            if (version := _describe_version(record, found)) == record.files_version:
+                return
+            sources = tuple(source.absolute() for source in logs.listing.sources)
+            indexed = open_logs(
+                replace(logs.listing, sources=sources, recordings=[found], findings=Findings()),
+                logs.options,
+                allow_any_camera=True,
+                index_cache=logs.index_cache,
+                used_columns=(logs.actions, logs.states),
+                selection=logs.required_selection,
+            )
+        except StoreUnavailableError:
+            raise
+        except (FileNotFoundError, IntegrityError, LogError):  # An unreadable recording can still have the episode.
+            return
+        with require_store():
+            mismatches = find_unit_mismatches(replace(indexed, actions=logs.actions, states=logs.states), inputs)
+        if any(item.ratio > 1 and not item.is_undecided for item in mismatches.values()):
+            write_record(self._path, msgspec.structs.replace(record, files_version=version))
+        else:
+            self._path.unlink(missing_ok=True)
+
     def save_message(self, logs: Logs, episode: IndexedEpisode, message: str) -> None:
-        path = os.fsencode(str(episode.source.reader.list_files(episode.location)[0].absolute()))
-        record = UnitAmbiguity(_hash_unit_options(logs), path, message.encode(errors="replace").decode())
+        found = next(found for found in logs.listing.recordings if str(found.paths[0]) == episode.path)
+        record = UnitAmbiguity(
+            _hash_unit_options(logs),
+            os.fsencode(str(episode.source.reader.list_files(episode.location)[0].absolute())),
+            message.encode(errors="replace").decode(),
+            tuple(os.fsencode(str(path.absolute())) for path in found.paths),
+            int(episode.name) if found.module_name == "lerobot" else None,
+        )
         write_record(self._path, record)
 
 

@@ -72,21 +72,27 @@ class FeatureReader:
             origin, clip = create_origin(), self.reader.read_clip(clip_index, on_frame)
             self._check_episode(table)  # The files can change during the read.
             features = ClipFeatures.from_clip(clip, self._stem)._replace(origin=origin)
-            return _CachedClip(features, version, self.reader.logs.selection.action_keys)
+            computed_clips.append(_CachedClip(features, version, self.reader.logs.selection.action_keys))
+            return computed_clips[0]
 
         def is_current(clip: _CachedClip) -> bool:
             return clip.episode_version == version and self._has_action_keys(clip)
 
-        episode_index, _ = self.reader.locate_clip(clip_index)
+        (episode_index, _), computed_clips = self.reader.locate_clip(clip_index), list[_CachedClip]()
         self._check_episode(table := self.reader.logs.episodes[episode_index : episode_index + 1])
         episode, key = table[0], self._key_prefix + _CLIP_KEY.pack(*self.reader.get_clip_key(clip_index))
         content_version = episode.source.reader.describe_version(episode.location)
         version = derive_key(content_version, episode.frame_count, episode.frame_period_s, episode.source[1:])
         if self._cache is None:
             return compute_clip().features
-        features = self._cache.load_or_compute(key, b"", compute_clip, is_current).features
+        clip = self._cache.load_or_compute(key, b"", compute_clip, is_current)
+        if computed_clips or (origin := clip.features.origin) is None:
+            return clip.features
         # Since the clip was cached, its source can have moved, and its metadata can have gained other episodes.
-        return features._replace(origin=create_origin(features.origin.files_version if features.origin else None))
+        features = clip.features._replace(origin=create_origin(origin.files_version))
+        if not self.reader.logs.listing.is_complete:  # The next source starts with the newest entries.
+            self._cache.store_value(key, b"", clip._replace(features=features))
+        return features
 
     def _list_keys(self) -> list[bytes]:
         return self._cache.list_keys(self._key_prefix, KEY_SIZE + _CLIP_KEY.size) if self._cache else []

@@ -305,6 +305,8 @@ class _Matcher:
         mismatch_count = sum(problem.ratio > min(min_ratio, 1) for problem in problems.values())
         is_excluded = np.isin(np.arange(logs.episode_count), list(problems))
         is_used = np.isin(logs.episodes.ids, used_ids) & ~is_excluded  # New recordings do not cost a site these.
+        if ambiguity_file:
+            ambiguity_file.check_changed_recording(logs, inputs)
         ambiguity = ambiguity_file.load_message(logs) if ambiguity_file else None
         for index, item in problems.items():
             if ambiguity is None and item.ratio > 1 and not has_declared_unit(logs, item.kind):

@@ -2,11 +2,14 @@
 
 import math
 import secrets
+import shutil
+import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from functools import partial
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -136,6 +139,17 @@ class SiteLogs:
         self._usage, self._usage_time = load_log_usage(directory) or LogUsage(), -math.inf
         self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
         self.sampled_transition_count = 0  # The distinct transitions that the latest sample was drawn from.
+
+    @cached_property
+    def _record_directory(self) -> Path:
+        """Where the sides and the unit ambiguity are stored. A command's other logs must not change the site's."""
+        own_settings = self._settings if self._is_daemon else load_settings(self._directory)
+        if not own_settings.sources or has_same_sources(self._settings, own_settings):
+            return self._directory
+        weakref.finalize(self, shutil.rmtree, directory := tempfile.mkdtemp(prefix="coframe-sides-"), True)
+        with suppress(FileNotFoundError):
+            shutil.copyfile(self._directory / HELD_OUT_FILE_NAME, Path(directory, HELD_OUT_FILE_NAME))
+        return Path(directory)
 
     def _discard_index(self) -> None:
         self.close()
@@ -277,12 +291,14 @@ class SiteLogs:
             cast(Stem, self._isolated_stem),
             feature_cache=self._feature_cache,
             split=self._split
-            or HeldOutSplit(self._directory / HELD_OUT_FILE_NAME, self._split_min_count, thread_count),
+            or HeldOutSplit(self._record_directory / HELD_OUT_FILE_NAME, self._split_min_count, thread_count),
             thread_count=thread_count,
             weights=settings.sampling,
             index_batch=index_next_batch,
             on_batch_match=partial(delete_unmatched_batch, settings, self._index_cache),
-            ambiguity_file=None if self._split else UnitAmbiguityFile(self._directory / UNIT_AMBIGUITY_FILE_NAME),
+            ambiguity_file=None
+            if self._split
+            else UnitAmbiguityFile(self._record_directory / UNIT_AMBIGUITY_FILE_NAME),
         )
 
     def _open_source(self, stem: Stem) -> LogSource:
