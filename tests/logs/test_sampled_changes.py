@@ -321,3 +321,16 @@ def test_copy_of_a_held_out_episode_with_other_actions_and_pixels_is_not_trained
         images[:], actions[:] = images[:] ^ 1, actions[:].round(2)
     training, _ = read_sides(tmp_path, logs=LogOptions(held_out=("0/0.hdf5",)))
     assert training.isdisjoint(read_frames(tmp_path / "logs/copy.hdf5"))
+
+
+def test_refill_that_fails_locally_is_reported(tmp_path, logs_directory, monkeypatch):
+    def fail_indexing(_):
+        raise OSError("No space left on device")
+
+    lower_limits(monkeypatch)
+    with open_source(tmp_path) as source:
+        source.fill_cache(100, b"")
+        monkeypatch.setattr(source, "_index_batch", fail_indexing)
+        source.sample_transitions(100, b"")
+        source.wait_for_refill()
+        assert source.refill_problem == "the next sample is not prepared: No space left on device"

@@ -303,7 +303,8 @@ class SiteLogs:
 
     def _open_source(self, stem: Stem) -> LogSource:
         """A failure with a stored or partial listing is not final, because the complete, present one may match."""
-        index = self.load_index()
+        with self._discard_index_on_error():
+            index = self.load_index()
         try:
             with self._discard_index_on_error():
                 return self._create_source(index, stem)

@@ -1,0 +1,42 @@
+# Sampled logs whose files change
+
+## The problem
+
+Testers of 0.5.0 found nine bugs in the [batches](lazy-indexing.md) of large logs, and none needed more than a rename, a deletion or a restart. They have three causes:
+
+| Cause | Bugs |
+|---|---|
+| A stored or buffered value was not tied to the files that it came from: the listing, the latest batch, the buffer's clips, the unit ambiguity | `site 1`, `4`, `7`, `8`, `9` |
+| `held_out` was applied to names in each scan, and only to those that the listing shows | `site 2`, `follow-up 7` |
+| A batch was sized by listed entries, not by the episodes that they gave | `site 3`, `5`, `11` |
+
+## Named episodes
+
+| Option | Verdict |
+|---|---|
+| Store them on the held-out side | No. A stored side never changes, but `site apply` can change `held_out`. |
+| **Store their content keys under the pattern's hash** | Chosen. Adding a pattern keeps the others' episodes, and removing one releases its own. |
+| Read every named episode | No. A tenth of a million episodes takes 50 minutes at 30 ms each. |
+| Recognize unread files by the listing's size and time | No. ALOHA files have equal sizes, the listing has whole seconds, and a rename in a store changes the time. |
+| **Refuse once a pattern that was only sampled names nothing** | Chosen for those. A rename and a deletion look alike, and only the operator knows. |
+
+A pattern of up to 256 small recordings has keys for all of them. The refusal needs the new listing to be checked before any refill draws from it, so a rescan now lists into a copy of the catalog.
+What remains: an episode that no evaluation batch has had, and that moves out of a directory that still matches, is trained on. It has never been scored, so no score is affected.
+
+## The size of a batch
+
+A hash holds out a tenth, so a batch of n episodes has no held-out one with probability 0.9ⁿ: 43% for 8, 3.4% for 32 and 0.12% for 64.
+Growing until both sides are present would index about 10 bags instead of 64. But the first sampled batch fixes the hash rule for good, and under it 23% of the sites with 14 bags would never hold one out. So the minimum is 64, checked before any side is assigned.
+
+## Slow episodes in another unit (`known 23`, open)
+
+| Option | Verdict |
+|---|---|
+| Require `action_scale` for all sampled logs | It closes the gap only by the operator's word, refuses every plain `site join` of large logs, and stops every such site of 0.5.0 at its upgrade. |
+| Read all action columns in the background | Not built. It takes hours for a million episodes, and the site either trains meanwhile, as now, or has no first receipt for that long. |
+| Leave out episodes that could be slow motion in degrees | Every episode in radians could be. |
+
+## Wrong guesses
+
+- Storing a batch only until it has matched was expected to end the frozen buffer. The property test then found 11 of 93 episodes in all of 12 restarted rounds, and 50 in none: once every clip is cached, no refill changed which were the newest.
+- Removing a changed file's clips at once looked simpler than waiting for the rescan. A renamed directory would then empty the buffer and cost a round, so that happens only while a store holds the rescan up.
