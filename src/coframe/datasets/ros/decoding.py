@@ -72,7 +72,7 @@ def _select_types(types: dict[str, Any], type_name: str, is_byte_signed: bool) -
             )
         if node_type == Nodetype.NAME:
             add_type(name)
-        return (node_type, ("uint8", 0)) if name == "byte" and not is_byte_signed else description
+        return (node_type, ("uint8", 0)) if name in ("byte", "octet") and not is_byte_signed else description
 
     def add_type(name: str) -> None:
         if name not in types:
