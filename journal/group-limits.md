@@ -55,6 +55,6 @@ The first is the next thing to measure, with its fills' cost on nodes.
 
 **A coalition can use the rule against honest sites.** Under attack, a few honest sites far from the median got its penalty too; the lowest mean weight was 0.67. In tiny pools of 14 widely differing sites and 6 copies, the copies took the median
 in 7 of 16 runs, and four to nine honest sites were penalized. A further margin, 2/3 of the range from the 40th to the 90th percentile, spared two or three sites in two rounds, and we dropped it. With it, the 16 runs kept 98% of their summed improvement without the rule.
-Six low honest values beside a tight majority look exactly like a coalition. Both cases have an expected-failure test.
+Six low honest values beside a tight majority look exactly like a coalition. [Format version 6](bugs/coalition-penalizes-honest-sites.md) spares the second case; the first has an expected-failure test.
 
 Real logs, `full`, and attacks that start after round 16 were not run.

@@ -1,7 +1,7 @@
 # The bugs of 0.3.0
 
 Every bug that was found in 0.3.0 or in its fixes, with its outcome. Each linked entry says who found it, how it showed, the cause, the fix, the test and the cost.
-The [known issues](../../docs/known-issues.md) describe what is open. The tests are named as in 0.4.0; [their successors](../changed-tests-0.5.0.md) are listed apart. An ID names a tester's report and a number in it; the first pass tested 0.3.0, and the later passes the fixes.
+The [known issues](../../README.md#known-issues) describe what is open. The tests are named as in 0.4.0; [their successors](../changed-tests-0.5.0.md) are listed apart. An ID names a tester's report and a number in it; the first pass tested 0.3.0, and the later passes the fixes.
 
 ## What the fixes cost
 

@@ -26,10 +26,6 @@ def require_no_omission(omissions) -> None:
         raise UncheckedError(omissions)
 
 
-def expect_omission(reason: str):
-    return pytest.mark.xfail(strict=True, raises=UncheckedError, reason=reason)
-
-
 async def replay_as_site(pool: PoolFixture, name: str, key: SigningKey) -> list[str]:
     save_credentials(directory := pool.get_site_directory(name), Credentials(pool.credentials.identity, name, key))
     output = await asyncio.to_thread(invoke_command, "replay", "--credentials", directory, "--json")
@@ -48,7 +44,11 @@ async def test_site_with_a_list_of_readers_replays_after_its_key_was_reissued(po
         assert "the verdicts on 1 deltas that only the site's earlier key may read" in unchecked
 
 
-@expect_omission("site-cannot-recompute-revision: only administrators and auditors read the deltas")
+@pytest.mark.xfail(
+    strict=True,
+    raises=UncheckedError,
+    reason="site-cannot-recompute-revision: only administrators and auditors read the deltas",
+)
 async def test_site_recomputes_each_revision(pool_path):
     async with PoolFixture(pool_path, 1) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a", "b")
@@ -56,7 +56,11 @@ async def test_site_recomputes_each_revision(pool_path):
         require_no_omission(await replay_as_site(pool, "a", pool.sites["a"].pool.credentials.key))
 
 
-@expect_omission("replay-passes-unchecked-rounds: the verdicts of an aborted round are not recomputed")
+@pytest.mark.xfail(
+    strict=True,
+    raises=UncheckedError,
+    reason="replay-passes-unchecked-rounds: the verdicts of an aborted round are not recomputed",
+)
 async def test_replay_that_passes_has_checked_an_aborted_round(pool_path):
     async with PoolFixture(pool_path, 1) as pool, LocalCluster(pool_path):
         await pool.enroll_sites("a", "b")
@@ -66,7 +70,9 @@ async def test_replay_that_passes_has_checked_an_aborted_round(pool_path):
         require_no_omission((await replay_pool(pool.administrator, 1)).unchecked)
 
 
-@expect_omission("restore-loses-ended-rounds: the sites keep no delta of an ended round")
+@pytest.mark.xfail(
+    strict=True, raises=UncheckedError, reason="restore-loses-ended-rounds: the sites keep no delta of an ended round"
+)
 async def test_round_after_the_backup_replays_after_a_restore(pool_path):
     async with PoolFixture(pool_path, 1) as pool:
         async with LocalCluster(pool_path):
