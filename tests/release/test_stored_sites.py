@@ -10,7 +10,7 @@ from coframe.datasets import LogError, LogOptions
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
 from coframe.site import manifest
-from coframe.site.declaration import commit_start_settings, load_settings
+from coframe.site.declaration import commit_other_settings, load_settings
 from coframe.site.legacy_settings import LIMITS_FILE_NAME, SETTINGS_COPY_FILE_NAME
 from coframe.site.site_logs import SiteLogs
 from tests.logs.test_mixed_logs import write_bag
@@ -58,7 +58,7 @@ JOINTS = ("lift", "tilt", "gripper")
 
 def start_site(directory):
     """Return the matched logs and the names of the held-out episodes."""
-    commit_start_settings(directory, load_settings(directory))
+    commit_other_settings(directory)
     with closing(SiteLogs(directory, load_settings(directory), is_daemon=True)) as logs:
         source = logs.select_stem(STEM)
         return source.logs, [episode.name for episode in source.logs.episodes[source.batch.is_held_out]]

@@ -10,7 +10,7 @@ from structlog.testing import capture_logs
 
 from coframe.datasets import LogError
 from coframe.protocol.config_files import ConfigError
-from coframe.site.declaration import commit_manifest, commit_start_settings, load_settings
+from coframe.site.declaration import commit_manifest, commit_other_settings, load_settings
 from coframe.site.disclosure_policy import DisclosurePolicy, LimitPins, PinnedLimits
 from coframe.site.manifest import MANIFEST_COPY_FILE_NAME, MANIFEST_FILE_NAME, read_manifest
 from coframe.site.startup import run_site
@@ -43,7 +43,7 @@ LAXER_LIMITS = {
 
 def declare_settings(directory):
     """Store the manifest as a daemon's start does, and return the settings."""
-    commit_start_settings(directory, load_settings(directory))
+    commit_other_settings(directory)
     return load_settings(directory)
 
 

@@ -14,9 +14,10 @@ import click
 from coframe.admin.administrator_log import follow_log
 from coframe.admin.founding import ensure_pool_founded
 from coframe.cli.logging_setup import configure_logging
+from coframe.cli.network import load_network_settings
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.client.credentials import load_credentials
-from coframe.client.network_settings import NetworkSettings, build_client_options, load_network_settings
+from coframe.client.network_settings import NetworkSettings, build_client_options
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import Durability, store_log
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError

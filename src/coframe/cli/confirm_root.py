@@ -6,8 +6,8 @@ from pathlib import Path
 import click
 
 from coframe.cli.client import run_with_options
+from coframe.cli.network import load_network_settings
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, confirm_root, load_credentials
-from coframe.client.network_settings import load_network_settings
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.trust import TrustChain

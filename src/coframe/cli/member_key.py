@@ -6,9 +6,9 @@ import click
 
 from coframe.admin.founding import ensure_pool_founded
 from coframe.cli.client import run_with_options
+from coframe.cli.network import load_network_settings
 from coframe.cli.output import print_json
 from coframe.client.credentials import load_credentials
-from coframe.client.network_settings import load_network_settings
 from coframe.client.requests import ClientOptions
 from coframe.protocol.members import Member
 from coframe.site.enrollment import rotate_key

@@ -7,9 +7,9 @@ from pathlib import Path
 import click
 
 from coframe.cli.client import choose_source, run_with_client
+from coframe.cli.network import load_network_settings
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.client.network_settings import load_network_settings
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import run_until_first

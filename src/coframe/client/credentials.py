@@ -18,6 +18,7 @@ from coframe.protocol.members import MemberName, PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.trust import TrustChain, TrustRoot
 from coframe.storage.files import (
+    MEMBER_MARKER_FILE_NAME,
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     lock_file,
@@ -25,7 +26,7 @@ from coframe.storage.files import (
     write_file_atomically,
 )
 
-CREDENTIALS_FILE_NAME = "credentials.json"
+CREDENTIALS_FILE_NAME = MEMBER_MARKER_FILE_NAME
 LOCK_FILE_NAME = ".coframe-credentials.lock"
 
 

@@ -1,7 +1,6 @@
 """The ``[network]`` table of ``site.toml``, which applies to every command that uses the directory's credentials."""
 
 import urllib.request
-from pathlib import Path
 from typing import Annotated
 from urllib.parse import unquote, urlsplit
 
@@ -10,7 +9,7 @@ import msgspec
 from coframe.client.connection import ClientOptions
 from coframe.client.link import Link
 from coframe.client.no_proxy import is_exempt_from_proxy
-from coframe.protocol.config_files import ConfigError, convert_config, read_toml
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.members import PoolIdentity
 
 SETTINGS_FILE_NAME = "site.toml"
@@ -23,13 +22,6 @@ class NetworkSettings(msgspec.Struct, frozen=True):
     proxy: str | None = None  # None follows HTTPS_PROXY, HTTP_PROXY and NO_PROXY; "" connects directly.
     upload_mbit_s: PositiveNumber | None = None
     download_mbit_s: PositiveNumber | None = None
-
-
-def load_network_settings(directory: Path) -> NetworkSettings:
-    """Return the defaults if there is no file. The file's other tables are not validated."""
-    path = directory / SETTINGS_FILE_NAME
-    table = read_toml(path).get("network", {}) if path.exists() else {}
-    return convert_config(table, NetworkSettings, f"{path}, table [network]")
 
 
 def build_client_options(

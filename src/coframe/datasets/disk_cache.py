@@ -1,6 +1,5 @@
 """Recomputable values on disk. Any failure or corruption is a cache miss, so nothing is synchronized to the disk."""
 
-import os
 import pickle
 import secrets
 import shutil
@@ -19,7 +18,7 @@ from blake3 import blake3
 
 from coframe.datasets.store import FailedRequests, find_files
 from coframe.protocol.releases import RELEASE
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, create_private_file
 
 T = TypeVar("T")
 
@@ -171,10 +170,10 @@ class DiskCache:
 
     def _connect(self) -> sqlite3.Connection:
         if self._database is None:
-            for directory in (self._path.parent.parent, self._path.parent):  # `site join` indexes before it has either.
-                directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
+            if not self._path.parent.is_dir():  # `site join` indexes before it has the site directory.
+                create_directory(self._path.parent, PRIVATE_DIRECTORY_MODE)
             with suppress(FileExistsError):  # Closing a descriptor of an open database would release its locks.
-                os.close(os.open(self._path, os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE))
+                create_private_file(self._path)
             database = sqlite3.connect(self._path, check_same_thread=False)
             weakref.finalize(self, database.close)
             database.executescript(_SCHEMA)

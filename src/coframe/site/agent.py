@@ -30,7 +30,7 @@ from coframe.protocol.trust import UnconfirmedRootError
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_progress
 from coframe.site.client import Round, SiteClient
-from coframe.site.declaration import SettingsMonitor, commit_start_settings, pin_disclosure_policy
+from coframe.site.declaration import SettingsMonitor, commit_other_settings, pin_disclosure_policy
 from coframe.site.disclosure_policy import check_submission
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
@@ -279,7 +279,7 @@ class SiteAgent:
         self._settings = msgspec.structs.replace(self._settings, disclosure=policy)
         site.options = replace(site.options, disclosure_limits=policy)
         with suppress(OSError):  # A full disk must not cost a pending audit.
-            await asyncio.to_thread(commit_start_settings, self._directory, self._settings)
+            await asyncio.to_thread(commit_other_settings, self._directory)
         return True
 
     async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:
@@ -332,7 +332,7 @@ class SiteAgent:
     async def _run_round(self, site: SiteClient) -> None:
         try:
             current = None if site.store.state.pending else await site.wait_for_round()
-            if current is not None and self._monitor.has_changed():
+            if current is not None and self._monitor.reload_settings():
                 self._needs_restart = True
                 return
             self._record_entry(await site.run_round(current))

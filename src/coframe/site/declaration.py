@@ -1,5 +1,6 @@
 """Combines ``site.toml`` with the manifest. Inputs and laxer limits apply only after ``coframe site apply``."""
 
+import re
 import tomllib
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,11 +10,12 @@ from typing import Any, NamedTuple
 import msgspec
 import structlog
 import tomli_w
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from coframe.client.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.client.pool_cache import RoundTerms
-from coframe.protocol.config_files import ConfigError
+from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.protocol.errors import CoframeError
 from coframe.site.disclosure_policy import DisclosurePolicy, pin_limits, select_stricter_limit
 from coframe.site.legacy_settings import read_legacy_pins, read_settings_copy
@@ -22,6 +24,7 @@ from coframe.site.settings import SiteSettings, convert_settings, format_sources
 
 _INPUT_KEYS = ("data", "logs")
 _DECLARED_KEYS = ("version", "max_submissions_per_day", "disclosure", *_INPUT_KEYS)
+_PROXY_CREDENTIALS_PATTERN = re.compile(r"^(\w+://)?.*@", re.DOTALL)
 
 Table = dict[str, Any]
 
@@ -52,13 +55,44 @@ def _format_declaration(table: Table) -> str:
     return tomli_w.dumps({key: table[key] for key in _DECLARED_KEYS if key in table})
 
 
+def _select_other_keys(table: Table) -> Table:
+    return {key: value for key, value in table.items() if key not in _DECLARED_KEYS}
+
+
+def copy_other_settings(manifest: Manifest, table: Table) -> Manifest:
+    """Return ``manifest`` with the keys of ``table`` that need no ``site apply``, but no proxy credentials."""
+    settings, others = convert_config(table, SiteSettings, SETTINGS_FILE_NAME), _select_other_keys(table)
+    network: NetworkSettings | None = settings.network
+    if "@" in (proxy := settings.network.proxy or ""):
+        others["network"], network = others["network"] | {"proxy": _PROXY_CREDENTIALS_PATTERN.sub(r"\1", proxy)}, None
+    return replace(manifest, network=network, thread_count=settings.thread_count, other_settings=tomli_w.dumps(others))
+
+
+def build_manifest_table(directory: Path, manifest: Manifest) -> Table:
+    """Return the keys that stand for a missing ``site.toml``. Raises ``ConfigError`` if they would omit a proxy."""
+    declaration = tomllib.loads(manifest.declaration or "")
+    if manifest.other_settings is not UNSET:
+        return declaration | tomllib.loads(manifest.other_settings)
+    if manifest.network is None and manifest.declaration is not None:
+        raise ConfigError(
+            f"{directory / SETTINGS_FILE_NAME} is missing or empty, and the manifest lacks its table [network], so the "
+            "site could bypass its proxy; restore the file, or write one with that table"
+        )
+    network = {key: value for key, value in asdict(manifest.network or NetworkSettings()).items() if value is not None}
+    return (
+        declaration | ({"thread_count": manifest.thread_count} if manifest.thread_count else {}) | {"network": network}
+    )
+
+
 def _migrate_manifest(directory: Path, manifest: Manifest, table: Table | None) -> Manifest:
     """Declare ``table``, but keep each stricter limit with which release 0.4.0 last started."""
     copy = read_settings_copy(directory)
     if manifest.pins.limits is None:
         manifest = replace(manifest, pins=read_legacy_pins(directory, copy))
     if copy is None:
-        return replace(manifest, declaration=None if table is None else _format_declaration(table))
+        if table is None:
+            return manifest
+        return replace(copy_other_settings(manifest, table), declaration=_format_declaration(table))
     table, limits = table or {}, asdict(copy.disclosure)
     if table:
         edited = asdict(convert_settings(directory, table, manifest.pins).disclosure)
@@ -82,13 +116,11 @@ def _complete_manifest(directory: Path, manifest: Manifest, table: Table | None)
 
 def _build_versions(directory: Path, table: Table | None) -> SettingsVersions:
     manifest = _complete_manifest(directory, read_manifest(directory), table)
-    declaration = tomllib.loads(manifest.declaration or "")
     if table is None:
-        declared = convert_settings(directory, declaration, manifest.pins)
-        declared = replace(declared, network=manifest.network or NetworkSettings(), thread_count=manifest.thread_count)
+        declared = convert_settings(directory, build_manifest_table(directory, manifest), manifest.pins)
         return SettingsVersions(manifest, declared, declared, None)
-    others = {key: value for key, value in table.items() if key not in _DECLARED_KEYS}
-    declared, edited = (convert_settings(directory, item, manifest.pins) for item in (others | declaration, table))
+    declared_table = _select_other_keys(table) | tomllib.loads(manifest.declaration or "")
+    declared, edited = (convert_settings(directory, item, manifest.pins) for item in (declared_table, table))
     return SettingsVersions(manifest, declared, edited, _format_declaration(table))
 
 
@@ -141,8 +173,10 @@ def describe_unapplied_changes(directory: Path, versions: SettingsVersions) -> s
     """Return how ``site.toml`` differs from the manifest, what the site does meanwhile, and the remedy."""
     path, changes = directory / SETTINGS_FILE_NAME, list_changes(versions)
     if versions.edited_declaration is None and versions.manifest.declaration is not None:
+        omission = "" if versions.manifest.network else ", which lacks the proxy's credentials"
         return (
-            f"{path} is missing or empty, so the site follows its manifest; `coframe site apply` writes the file again"
+            f"{path} is missing or empty, so the site follows its manifest{omission}; `coframe site apply` writes the "
+            "file again"
         )
     if not changes:
         return None
@@ -166,9 +200,12 @@ def commit_manifest(directory: Path, change: Callable[[Manifest], Manifest]) -> 
     return update_manifest(directory, complete_and_change)
 
 
-def commit_start_settings(directory: Path, settings: SiteSettings) -> None:
-    network = None if "@" in (settings.network.proxy or "") else settings.network
-    commit_manifest(directory, lambda manifest: replace(manifest, network=network, thread_count=settings.thread_count))
+def commit_other_settings(directory: Path) -> None:
+    """Copy the keys that need no ``site apply`` to the manifest, unless ``site.toml`` is missing or invalid."""
+    table = None
+    with suppress(ConfigError):
+        table = read_settings_table(directory)
+    commit_manifest(directory, lambda manifest: manifest if table is None else copy_other_settings(manifest, table))
 
 
 def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, terms: RoundTerms) -> DisclosurePolicy:
@@ -179,26 +216,56 @@ def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, terms: Roun
 
 
 class SettingsMonitor:
-    """Tells a daemon of an edit or a commit of its inputs and limits. It reads both versions at its creation."""
+    """Tells a daemon of an edit or a commit of its inputs and limits. It reads both versions at its creation.
+
+    While ``site.toml`` is missing or unreadable, its last valid content stands for it, so that the daemon keeps its
+    proxy and its exports. A later commit supersedes the declared keys of that content.
+    """
 
     def __init__(self, directory: Path) -> None:
-        self._directory, self._versions = directory, read_settings_versions(directory)
-        self.settings = _merge_versions(self._versions)
-        self._difference = describe_unapplied_changes(directory, self._versions)
+        self._directory, self._table = directory, read_settings_table(directory)
+        self._manifest_error: Exception | None = None
+        self._adopt_versions(_build_versions(directory, self._table))
+
+    def _adopt_versions(self, versions: SettingsVersions) -> None:
+        self._versions, self.settings = versions, _merge_versions(versions)
+        self._difference = describe_unapplied_changes(self._directory, versions)
         if self._difference is not None:
             logger.warning("the settings are not applied", cause=self._difference)
 
+    def _read_table(self) -> Table | None:
+        cause = f"{self._directory / SETTINGS_FILE_NAME} is missing or empty"
+        try:
+            if (table := read_settings_table(self._directory)) is not None or self._table is None:
+                return table
+        except (ConfigError, OSError) as error:
+            cause = str(error)
+        logger.warning("the site follows its manifest and its last valid settings", cause=cause)
+        declaration = read_manifest(self._directory).declaration
+        if self._table is None or declaration in (None, self._versions.manifest.declaration):
+            return self._table
+        return _select_other_keys(self._table) | tomllib.loads(declaration or "")
+
     def check_inputs(self) -> None:
-        """Raise ``ConfigError`` if ``site.toml`` and the manifest select other data."""
+        """Raise ``ConfigError`` if the manifest is unreadable, or selects other data than ``site.toml``."""
+        if self._manifest_error is not None:
+            raise ConfigError(f"the site's manifest is unreadable, and may have other limits: {self._manifest_error}")
         if any(change.is_input for change in list_changes(self._versions)):
             raise ConfigError(self._difference)
 
-    def has_changed(self) -> bool:
-        """An edit or corruption that makes a version unreadable is no change."""
-        with suppress(CoframeError, OSError):
-            old, new = (
-                (item.manifest.declaration, item.manifest.apply_count, item.edited_declaration)
-                for item in (self._versions, read_settings_versions(self._directory))
-            )
-            return old != new
-        return False
+    def reload_settings(self) -> bool:
+        """Return whether the inputs or the limits have changed. ``settings`` then has the new ones."""
+        try:
+            table = self._read_table()
+            versions = _build_versions(self._directory, table)
+        except (CoframeError, OSError) as error:
+            self._manifest_error = error
+            return False
+        self._table, self._manifest_error = table, None
+        old, new = (
+            (item.manifest.declaration, item.manifest.apply_count, item.edited_declaration)
+            for item in (self._versions, versions)
+        )
+        if old != new:
+            self._adopt_versions(versions)
+        return old != new

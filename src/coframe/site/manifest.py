@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec import field
+from msgspec import UNSET, UnsetType, field
 from msgspec.structs import replace
 
 from coframe.client.network_settings import NetworkSettings
@@ -13,11 +13,10 @@ from coframe.protocol.encoding import Count, Digest, Message, PositiveCount
 from coframe.site.disclosure_policy import LimitPins
 from coframe.site.input_layout import InputLayout
 from coframe.site.legacy_settings import decode_legacy_layout, remove_legacy_files
+from coframe.site.work_directory import MANIFEST_COPY_FILE_NAME, MANIFEST_FILE_NAME
 from coframe.storage.files import lock_file
 from coframe.storage.record_file import encode_record, read_record, write_record
 
-MANIFEST_FILE_NAME = ".coframe-inputs.json"  # Release 0.4.0 stored only the layout in it.
-MANIFEST_COPY_FILE_NAME = ".coframe-inputs-copy.json"
 _LOCK_FILE_NAME = ".coframe-inputs.lock"
 
 
@@ -28,11 +27,14 @@ class Manifest(Message, frozen=True):
     layout: InputLayout | None = None  # None until logs have matched the pool.
     naming_hashes: tuple[Digest, Digest] | None = None  # Of the options that name the layout's actions and states.
     match_hash: Digest | None = None  # Of the options and the pool's inputs with which a daemon matched the layout.
-    # Those of the last start, for an audit while ``site.toml`` is invalid. None if the proxy URL has credentials.
+    # As in ``other_settings``, which release 0.5.0 lacked. ``network`` is None if the proxy URL has credentials.
     network: NetworkSettings | None = None
     thread_count: PositiveCount | None = None
     apply_count: Count = 0  # How often ``site apply`` has resolved the inputs. A running daemon then restarts.
     reader_grant_times_ms: dict[str, Count] = field(default_factory=dict)  # Of the readers that are accepted by name.
+    # The keys of ``site.toml`` outside ``declaration`` at the last start or ``site apply``, as TOML. They apply while
+    # the file is missing. The proxy URL has no credentials.
+    other_settings: str | UnsetType = UNSET
 
 
 def copy_inputs(manifest: Manifest, source: Manifest) -> Manifest:

@@ -64,12 +64,26 @@ def save_reader_history(directory: Path, history: ReaderHistory) -> None:
         write_record(directory / READERS_FILE_NAME, merged)
 
 
-def renew_grant_times(directory: Path, grant_times_ms: Mapping[str, int]) -> tuple[dict[str, int], list[str]]:
-    """Return ``grant_times_ms`` for the readers that the site last saw, and the names whose holder has changed."""
+def _list_names(accepted: Sequence[str]) -> set[str]:
+    return {unicodedata.normalize("NFC", entry.strip()) for entry in accepted if not _KEY_PATTERN.fullmatch(entry)}
+
+
+def _has_other_holder(history: ReaderHistory, name: str, grant_times_ms: Mapping[str, int]) -> bool:
+    """A name without a time in ``grant_times_ms`` stands for its first holder."""
+    if name in grant_times_ms:
+        return grant_times_ms[name] != history.get_grant_time(name)
+    return any(change.name == name and change.action != "added" for change in history.changes)
+
+
+def renew_grant_times(
+    directory: Path, grant_times_ms: Mapping[str, int], accepted: Sequence[str]
+) -> tuple[dict[str, int], list[str]]:
+    """Return the times of the ``accepted`` readers as the site last saw them, and the names that have a new holder."""
     if (history := load_reader_history(directory)) is None:
         return dict(grant_times_ms), []
-    renewed = {name: history.get_grant_time(name) for name in grant_times_ms}
-    return renewed, [name for name in renewed if renewed[name] != grant_times_ms[name]]
+    names = grant_times_ms.keys() | (_list_names(accepted) & {reader.name for reader in history.readers})
+    renewed = {name: history.get_grant_time(name) for name in sorted(names)}
+    return renewed, [name for name in renewed if _has_other_holder(history, name, grant_times_ms)]
 
 
 def check_readers(
@@ -77,11 +91,11 @@ def check_readers(
 ) -> dict[str, int]:
     """Raise ``DisclosureError`` if the round has a reader that ``accepted`` lists neither by name nor by key.
 
-    A name stands for whoever held it at the time in ``grant_times_ms``, if it has one. Returns those times with the
-    present readers'. A ``round_number`` of None stands for the next round.
+    A name stands for whoever held it at the time in ``grant_times_ms``, or else for its first holder. Returns those
+    times with the present readers'. A ``round_number`` of None stands for the next round.
     """
     keys = {entry.lower() for entry in accepted if _KEY_PATTERN.fullmatch(entry)}
-    names = {unicodedata.normalize("NFC", entry.strip()) for entry in accepted if not _KEY_PATTERN.fullmatch(entry)}
+    names = _list_names(accepted)
     readers = [
         reader
         for reader in history.readers
@@ -94,10 +108,10 @@ def check_readers(
             "that name or key; to accept the reader, add it and run `coframe site apply`"
         )
     present = {reader.name: history.get_grant_time(reader.name) for reader in readers}
-    if replaced := [repr(name) for name, time_ms in present.items() if grant_times_ms.get(name, time_ms) != time_ms]:
+    if replaced := [repr(name) for name in present if _has_other_holder(history, name, grant_times_ms)]:
         raise DisclosureError(
-            f"an administrator has enrolled {', '.join(replaced)} again since the site accepted that reader, so "
-            "another party may have the name; to accept it, run `coframe site apply`"
+            f"an administrator has enrolled {', '.join(replaced)} again, so another party may have the name; "
+            "to accept it, run `coframe site apply`"
         )
     return {**grant_times_ms, **present}
 

@@ -136,12 +136,9 @@ def write_settings_file(directory: Path, text: str) -> None:
     write_file_atomically(directory / SETTINGS_FILE_NAME, text.encode(), PRIVATE_FILE_MODE)
 
 
-def restore_settings_file(directory: Path, declaration: str, network: NetworkSettings | None) -> None:
-    """Write a missing ``site.toml`` from the manifest."""
-    values = {
-        key: value for key, value in msgspec.to_builtins(network or NetworkSettings()).items() if value is not None
-    }
-    write_settings_file(directory, f"{_HEADER}\n{declaration}\n{tomli_w.dumps({'network': values})}")
+def restore_settings_file(directory: Path, table: dict[str, Any]) -> None:
+    """Write a missing ``site.toml`` from the manifest's keys."""
+    write_settings_file(directory, f"{_HEADER}\n{tomli_w.dumps(table)}")
 
 
 def has_same_sources(first: SiteSettings, second: SiteSettings) -> bool:

@@ -46,12 +46,12 @@ async def run_site(
     directory: Path, data: Path | tuple[Path, ...] | None = None, round_count: int | None = None
 ) -> None:
     """Run the daemon. ``data`` overrides the key of ``site.toml``."""
+    try:
+        monitor = SettingsMonitor(directory)
+    except (CoframeError, OSError) as error:
+        await _answer_pending_audit(directory, str(error))
+        raise
     while round_count != 0:  # An agent returns early after a change of the inputs or the limits.
-        try:
-            monitor = SettingsMonitor(directory)
-        except (CoframeError, OSError) as error:
-            await _answer_pending_audit(directory, str(error))
-            raise
         agent = SiteAgent(
             directory, replace(monitor.settings, data=data or monitor.settings.data), round_count, monitor
         )

@@ -15,6 +15,9 @@ from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, read_message_file
 
+# In the site directory.
+MANIFEST_FILE_NAME = ".coframe-inputs.json"  # Release 0.4.0 stored only the layout in it.
+MANIFEST_COPY_FILE_NAME = ".coframe-inputs-copy.json"
 WORK_DIRECTORY_NAME = ".coframe-work"
 BEST_WEIGHTS_FILE_NAME = "best-weights.bin"
 HISTORY_FILE_NAME = "history.json"

@@ -13,10 +13,12 @@ from typing import TypeVar
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError, RefusalError
 
+MEMBER_MARKER_FILE_NAME = "credentials.json"  # Only a member's directory has it.
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 FSYNC_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
 LOCK_POLL_INTERVAL_S = 0.001
+_MAX_MEMBER_FILE_DEPTH = 3
 
 T = TypeVar("T")
 
@@ -34,13 +36,41 @@ def _fsync_path(path: Path | str, flags: int = 0) -> None:
         os.close(descriptor)
 
 
+def assign_member_owner(path: Path, descriptor: int | None = None) -> None:
+    """If root has created ``path`` within another user's member directory, give it to that user.
+
+    A service could not read what a command under ``sudo`` wrote. The user must own the credentials and their
+    directory. ``descriptor`` is that of the open ``path``.
+    """
+    if os.geteuid() != 0:
+        return
+    for directory in path.absolute().parents[:_MAX_MEMBER_FILE_DEPTH]:
+        with suppress(FileNotFoundError):
+            owner = (directory / MEMBER_MARKER_FILE_NAME).lstat()
+            if 0 != owner.st_uid == directory.stat().st_uid:
+                if descriptor is None:
+                    os.lchown(path, owner.st_uid, owner.st_gid)
+                else:
+                    os.fchown(descriptor, owner.st_uid, owner.st_gid)
+            return
+
+
 def create_directory(directory: Path, mode: int = 0o777) -> None:
     """Durably create ``directory`` and its missing parents. ``mode`` applies to each new directory."""
     if not directory.parent.is_dir():
         create_directory(directory.parent, mode)
+    is_new = not directory.is_dir()
     directory.mkdir(mode, exist_ok=True)
+    if is_new:
+        assign_member_owner(directory)
     # Also if it existed: another process may have created it without reaching its own fsync yet.
     fsync_directory(directory.parent)
+
+
+def create_private_file(path: Path) -> None:
+    """Create an empty file. Raises ``FileExistsError``."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE), "wb") as file:
+        assign_member_owner(path, file.fileno())
 
 
 def write_file_atomically(path: Path, data: Bytes | Iterator[bytes], mode: int = 0o666) -> None:
@@ -51,6 +81,7 @@ def write_file_atomically(path: Path, data: Bytes | Iterator[bytes], mode: int =
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            assign_member_owner(path, file.fileno())
             file.writelines(data if isinstance(data, Iterator) else [data])
             file.flush()
             os.fsync(file.fileno())
@@ -97,6 +128,9 @@ def lock_file(path: Path, timeout_s: float | None = None, is_shared: bool = Fals
 
     Only a file's lock reaches other machines over NFS.
     """
+    if not path.exists():
+        with suppress(FileExistsError):
+            create_private_file(path)
     descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
     try:
         lock_descriptor(descriptor, path, timeout_s, is_shared)

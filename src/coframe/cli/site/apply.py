@@ -10,12 +10,20 @@ from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import print_json
 from coframe.cli.site.inputs import format_inputs, match_pool_inputs
 from coframe.client.credentials import load_credentials
+from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogSource
 from coframe.datasets.selection import InputSelection
 from coframe.model.stem import Stem
-from coframe.site.declaration import SettingsVersions, commit_manifest, list_changes, read_settings_versions
+from coframe.site.declaration import (
+    SettingsVersions,
+    build_manifest_table,
+    commit_manifest,
+    commit_other_settings,
+    list_changes,
+    read_settings_versions,
+)
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.manifest import Manifest, copy_inputs
 from coframe.site.readers import renew_grant_times
@@ -58,7 +66,9 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
     )
     if needs_inputs and versions.edited.data is not None:
         resolved, source = _resolve_inputs(directory, versions, resets_inputs)
-    grant_times_ms, replaced_names = renew_grant_times(directory, versions.manifest.reader_grant_times_ms)
+    grant_times_ms, replaced_names = renew_grant_times(
+        directory, versions.manifest.reader_grant_times_ms, versions.edited.disclosure.readers or ()
+    )
     for name in () if as_json else replaced_names:
         click.echo(f"The reader {name!r} was enrolled again, and is accepted with its new key (laxer)")
     declaration = resolved.declaration if versions.edited_declaration is None else versions.edited_declaration
@@ -74,7 +84,11 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
         if source is not None:
             save_left_out(directory, source.summarize_left_out())
         if versions.edited_declaration is None and declaration is not None:
-            restore_settings_file(directory, declaration, manifest.network)
+            restore_settings_file(directory, build_manifest_table(directory, manifest))
+            if manifest.network is None:
+                click.echo(f"warning: add the credentials to `proxy` in {directory / SETTINGS_FILE_NAME}", err=True)
+        else:
+            commit_other_settings(directory)
     if as_json:
         print_json({"changes": changes, "inputs": resolved.selection, "is_committed": not is_dry_run})
         return

@@ -22,7 +22,7 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.members import Role
 from coframe.site.declaration import (
     commit_manifest,
-    commit_start_settings,
+    commit_other_settings,
     load_settings,
     pin_disclosure_policy,
     read_settings_versions,
@@ -60,7 +60,7 @@ def _commit_declaration(directory: Path, manifest: Manifest, source: LogSource |
         return stored
 
     commit_manifest(directory, declare_inputs)
-    commit_start_settings(directory, versions.edited)
+    commit_other_settings(directory)
     if source is not None:
         save_left_out(directory, source.summarize_left_out())
     return read_manifest(directory)
