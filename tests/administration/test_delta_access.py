@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -295,6 +296,25 @@ def test_following_auditor_catches_up_over_a_link_that_fails_in_every_second_rou
     monkeypatch.setattr("coframe.cli.replay.RETRY_DELAY_S", 0)
     invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=3")
     assert read_message_file(auditor_directory / "cosignature.json", Signed[Cosignature]).message.round_number == 3
+
+
+def test_follower_replays_again_after_a_discontinuity_abandons_its_rounds(
+    pool: BlockingPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recompute_round, round_numbers = verification.recompute_round, []
+
+    async def record_round(recomputer: Recomputer, report: RoundReport) -> None:
+        round_numbers.append(report.record.round_number)
+        await recompute_round(recomputer, report)
+
+    async def abandon_second_round(client: PoolClient) -> list[Any]:
+        return [SimpleNamespace(message=SimpleNamespace(revision=1, round_number=1))] if 2 in round_numbers else []
+
+    monkeypatch.setattr(verification, "recompute_round", record_round)
+    monkeypatch.setattr("coframe.cli.replay.MAX_BATCH_ROUND_COUNT", 1)
+    monkeypatch.setattr("coframe.cli.replay.fetch_discontinuities", abandon_second_round, raising=False)
+    invoke_command("replay", "--credentials", pool.admin_directory, "--follow", "--last-round=3")
+    assert round_numbers == [1, 2, 1, 2, 3]
 
 
 def test_following_auditor_continues_through_key_rotations(

@@ -17,7 +17,7 @@ from coframe.protocol.model_config import Architecture, ModelConfig
 from coframe.simulation.warehouse import create_stem
 from coframe.site import export_files
 from coframe.site.export_files import write_export
-from tests.logs.test_encoder import build_model, helper
+from tests.logs.test_encoder import build_model, helper, onnx, wrap_in_branch
 
 MODEL = ModelConfig(256, 16, 64, Architecture(3, 4, 1))
 STEM = create_stem(MODEL)
@@ -115,6 +115,54 @@ def test_onnx_file_contains_the_pretrained_encoder(tmp_path, encoder_model, opse
     [latents] = session.run(["encoded_latents"], {"frames_0": frames[0], "frames_1": frames[1]})
     np.testing.assert_allclose(latents, model.encode_frames(frames), atol=TOLERANCE, rtol=0)
     assert latents.std(axis=0).mean() > 2 * TOLERANCE
+
+
+def build_old_model(opset_version, *nodes, **constants):
+    (model := build_model(*nodes, constants=constants)).opset_import[0].version = opset_version
+    return model
+
+
+def build_sparse_model():
+    model = build_model(helper.make_node("Add", ["maps", "bias"], ["output"]))
+    values, indices = onnx.numpy_helper.from_array(np.float32([1, 2]), "bias"), np.int64([1, 3])
+    sparse = helper.make_sparse_tensor(values, onnx.numpy_helper.from_array(indices, "indices"), [24, 1, 1])
+    model.graph.sparse_initializer.append(sparse)
+    return model
+
+
+def build_resizing_model(*scales):
+    node = helper.make_node("Resize", ["maps", "scales"], ["output"], mode="nearest")
+    return build_old_model(10, node, scales=np.float32([1, 1, *scales]))
+
+
+UNUSUAL_ENCODERS = {
+    "outer initializer": build_old_model(
+        17, *wrap_in_branch(helper.make_node("Mul", ["maps", "factor"], ["inner"])), factor=np.float32(2)
+    ),
+    "output of If": build_model(*wrap_in_branch(helper.make_node("Relu", ["maps"], ["inner"]))),
+    "sparse initializer": build_sparse_model(),
+    "downsampling": build_resizing_model(0.7, 0.7),
+    "LayerNormalization": build_old_model(
+        13, helper.make_node("LayerNormalization", ["maps", "scale"], ["output"]), scale=np.ones(5, np.float32)
+    ),
+    "MeanVarianceNormalization": build_old_model(
+        9, helper.make_node("MeanVarianceNormalization", ["maps"], ["output"])
+    ),
+}
+
+
+@pytest.mark.parametrize("name", UNUSUAL_ENCODERS)
+def test_onnx_file_contains_an_unusual_encoder(tmp_path, name):
+    model, session = export_both(tmp_path, create_encoder_stem(UNUSUAL_ENCODERS[name]))
+    frames = [create_frames(3, 20, 30), create_frames(3, 12, 10)]
+    [latents] = session.run(["encoded_latents"], {"frames_0": frames[0], "frames_1": frames[1]})
+    np.testing.assert_allclose(latents, model.encode_frames(frames), atol=TOLERANCE, rtol=0)
+
+
+def test_encoder_that_the_conversion_changes_is_not_exported(tmp_path):
+    with pytest.raises(EncoderError, match="its conversion changes the output"):
+        export_both(tmp_path, create_encoder_stem(build_resizing_model(0.7, 1.7)))
+    assert not (tmp_path / "model.onnx").exists()
 
 
 def test_encoder_with_a_custom_operator_is_not_exported(tmp_path):

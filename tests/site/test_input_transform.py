@@ -18,12 +18,15 @@ from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
+from coframe.site.camera_adapter import IDENTITY_PARAMETERS, CameraAdapter
 from coframe.site.contributor import TrainingJob
 from coframe.site.declaration import load_settings
 from coframe.site.evaluation_files import FILE_NAMES, StoredFrameOffset
-from coframe.site.input_transform import load_frame_offset, update_frame_offset
+from coframe.site.export_writer import ExportedRevision, ExportWriter
+from coframe.site.input_transform import load_camera_record, load_frame_offset, save_camera_adapter, update_frame_offset
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import SiteSettings
+from coframe.site.site_model import load_action_map
 from coframe.site.status import read_status
 from tests.model.test_robot_exports import create_session
 from tests.site.conftest import MODEL
@@ -103,6 +106,53 @@ async def test_scores_and_exports_are_centered(pool, site_directory, tmp_path, l
     models = list(map(WorldModel.load, paths))
     assert max(*ratios, *map(measure_ratio, models)) < MAX_CENTERED_RATIO
     assert [model.metadata["frames"] for model in models] == ["centered"] * len(paths)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+async def test_apply_of_other_logs_ends_the_stored_transform(pool, site_directory, tmp_path, trained_model, is_reset):
+    def list_stored_parts():
+        settings, stem = load_settings(site_directory), trained_model[1].stem
+        offset = load_frame_offset(site_directory, settings, pool.config)
+        return [
+            offset,
+            load_action_map(site_directory, settings, stem),
+            load_camera_record(site_directory, settings, stem),
+        ]
+
+    await run_audited_round(pool, site_directory)
+    with closing(LogContributor(site_directory, settings := load_settings(site_directory))) as contributor:
+        model = contributor.create_model(pool.config, trained_model[1], 0, trained_model[0])
+        model._save_rotation(-np.eye(trained_model[1].stem.action_projection.shape[1]), 0)
+    assert all(part is not None for part in list_stored_parts())
+    if not is_reset:
+        with h5py.File(path := tmp_path / "other.hdf5", "w") as file:
+            for index, (frames, actions) in enumerate(zip(PLAIN_FRAMES, RAW.actions, strict=True)):
+                file[f"data/demo_{index}/obs/front_image"] = frames[:-1]
+                file[f"data/demo_{index}/actions"] = actions.astype(np.float32)
+        text = (site_directory / "site.toml").read_text()
+        (site_directory / "site.toml").write_text(text.replace(str(settings.data), str(path)))
+    await run_command("site", "apply", "-d", site_directory, *["--reset-inputs"] * is_reset)
+    assert all(part is None for part in list_stored_parts())
+    (score,) = json.loads(await run_command("site", "evaluate", 0, "-d", site_directory, "--json"))
+    assert score["one_step_ratio"] < MAX_CENTERED_RATIO
+
+
+async def test_export_path_keeps_its_centering_until_a_new_adapter_has_an_offset(pool, tmp_path, trained_model):
+    async def export_metadata():
+        await writer.update_export()
+        metadata = WorldModel.load(path).metadata
+        return metadata.get("frames"), metadata.get("camera")
+
+    (weights, assets), settings = trained_model, SiteSettings(export_path=(path := tmp_path / "model.safetensors"))
+    frames, writer = assets.validation.frame_features[:, 0], ExportWriter(tmp_path, settings)
+    writer.revision = ExportedRevision(pool.config, assets, weights, None, {}, None)
+    update_frame_offset(tmp_path, settings, pool.config, assets, frames)
+    assert await export_metadata() == ("centered", None)
+    adapter = CameraAdapter((tuple(IDENTITY_PARAMETERS.tolist()),), tuple(assets.stem.frame_bias.tolist()))
+    save_camera_adapter(tmp_path, settings, assets.stem, 1, adapter)
+    assert await export_metadata() == ("centered", None)
+    update_frame_offset(tmp_path, settings, pool.config, assets, frames, adapter)
+    assert await export_metadata() == ("centered", "adapted")
 
 
 async def test_each_onnx_export_of_a_site_is_centered(pool, site_directory, tmp_path):

@@ -21,7 +21,7 @@ from coframe.protocol.signatures import Signed
 from coframe.protocol.trust import TrustChain
 from coframe.replay.authority import AuthorityCache
 from coframe.replay.bundle import Bundle
-from coframe.replay.discontinuities import describe_discontinuity
+from coframe.replay.discontinuities import describe_discontinuity, is_abandoned
 from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.member_replay import (
     Expectations,
@@ -30,6 +30,7 @@ from coframe.replay.member_replay import (
     record_cosignatures,
     resume_replay,
 )
+from coframe.replay.pool_history import fetch_discontinuities
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
 from coframe.storage.files import read_message_file
 from coframe.storage.record_file import read_record
@@ -64,6 +65,7 @@ def replay_history(
     trust_chain = read_record(trust_chain_path, TrustChain) if trust_chain_path else None
     expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds, trust_chain)
     start, authority_cache = first_round, AuthorityCache()
+    discontinuity_count, head_revision = 0, MAX_INTEGER  # The head before ``start`` is unknown until a replay.
 
     async def replay_offline() -> None:
         with show_progress("Replaying rounds") as on_progress:
@@ -71,7 +73,7 @@ def replay_history(
         checked = await expectations.check_replay(None, Bundle(directory).history, summary)
         _print_summary(record_cosignatures(summary, checked), as_json)
 
-    async def replay_live(client: PoolClient, start: int = first_round, end: int | None = last_round) -> int:
+    async def replay_live(client: PoolClient, start: int = first_round, end: int | None = last_round) -> ReplaySummary:
         download_mbit_s = load_network_settings(directory).download_mbit_s
         with (
             create_pool_recomputer(client, thread_count, download_mbit_s) as recomputer,
@@ -80,24 +82,36 @@ def replay_history(
             member_replay = MemberReplay(client, directory, recomputer, expectations, authority_cache)
             summary = await member_replay.replay_rounds(start, end, on_progress)
         _print_summary(summary, as_json)
-        return summary.last_round
+        return summary
 
     async def follow_pool(client: PoolClient) -> None:
         await run_until_first(follow_rounds(client), follow_node_urls(client, directory))
 
+    async def is_position_abandoned(client: PoolClient) -> bool:
+        """Return whether a new discontinuity can have replaced a round before ``start``."""
+        nonlocal discontinuity_count
+        later = [item.message for item in await fetch_discontinuities(client)][discontinuity_count:]
+        discontinuity_count += len(later)
+        return start > first_round and is_abandoned(later, head_revision, start - 1)
+
     async def follow_rounds(client: PoolClient) -> None:
-        nonlocal start  # A key rotation starts this function again.
+        nonlocal start, head_revision  # A key rotation starts this function again.
         batch_round_count, has_resumed = MAX_BATCH_ROUND_COUNT, False
         while last_round is None or start <= last_round:
             try:
+                outcome = await client.get_outcome(start, MAX_WAIT_MS) if has_resumed else None
+                if await is_position_abandoned(client):
+                    click.echo("warning: a discontinuity has abandoned rounds that were replayed", err=True)
+                    start, head_revision, has_resumed = first_round, MAX_INTEGER, False
                 if not has_resumed:
                     cosigned_round, has_resumed = await resume_replay(client, directory, expectations), True
                     if cosigned_round >= start:
                         start = cosigned_round + 1
                         click.echo(f"The pool's chain has this auditor's cosignature of round {start - 1}.", err=True)
-                elif await client.get_outcome(start, MAX_WAIT_MS) is not None:
+                elif outcome is not None:
                     end = min(start + batch_round_count - 1, last_round or MAX_INTEGER)
-                    start = await replay_live(client, start, end if await client.list_results(end, 1) else None) + 1
+                    summary = await replay_live(client, start, end if await client.list_results(end, 1) else None)
+                    start, head_revision = summary.last_round + 1, summary.head_revision
                     batch_round_count = min(2 * batch_round_count, MAX_BATCH_ROUND_COUNT)
             except UnavailableError as error:
                 click.echo(f"warning: retrying from round {start}: {error}", err=True)

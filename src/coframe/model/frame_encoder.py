@@ -34,13 +34,13 @@ class EncoderError(CoframeError):
     """An ONNX model is unsafe to run, or is not an image encoder."""
 
 
-def _iterate_messages(message: Any) -> Iterator[Any]:
+def iterate_messages(message: Any) -> Iterator[Any]:
     """Yield `message` and every Protobuf message within it, which covers subgraphs, attributes and functions."""
     yield message
     for field, value in message.ListFields():
         if field.message_type is not None:
             for child in [value] if hasattr(value, "ListFields") else value:
-                yield from _iterate_messages(child)
+                yield from iterate_messages(child)
 
 
 def sanitize_model(content: bytes) -> bytes:
@@ -55,7 +55,7 @@ def sanitize_model(content: bytes) -> bytes:
     except DecodeError as error:
         raise EncoderError(f"the encoder is not an ONNX model: {error}") from error
     model.DiscardUnknownFields()
-    for message in _iterate_messages(model):
+    for message in iterate_messages(model):
         if isinstance(message, onnx.TensorProto) and (message.external_data or message.data_location):
             raise EncoderError(f"the encoder's tensor {message.name!r} is in an external file, expected a single file")
         if isinstance(message, onnx.NodeProto):

@@ -11,7 +11,8 @@ from onnx import TensorProto, helper
 
 from coframe.model.export_arithmetic import ExportArithmetic, count_layers
 from coframe.model.frame_encoder import EncoderError, parse_image_statistics, sanitize_model
-from coframe.model.onnx_graph import IR_VERSION, OPSET_VERSION, GraphBuilder, Value, encode_model
+from coframe.model.onnx_conversion import add_name_prefix, convert_sparse_initializers, get_opset_version, upgrade_opset
+from coframe.model.onnx_graph import IR_VERSION, GraphBuilder, Value, encode_model
 from coframe.model.stem import EMBEDDING_LEVEL_LIMIT, EncoderMap
 from coframe.protocol.errors import CoframeError
 
@@ -88,18 +89,25 @@ class _EmbeddedEncoder:
     def __init__(self, encoder: EncoderMap) -> None:
         self._encoder = encoder
         model = onnx.load_model_from_string(sanitize_model(encoder.model.content))
-        self._statistics = parse_image_statistics({item.key: item.value for item in model.metadata_props})
-        self.opset_version = next(item.version for item in model.opset_import if item.domain in ("", "ai.onnx"))
+        self.metadata = {item.key: item.value for item in model.metadata_props}
+        self._statistics = parse_image_statistics(self.metadata)
         try:
-            if self.opset_version < OPSET_VERSION:
-                model, self.opset_version = onnx.version_converter.convert_version(model, OPSET_VERSION), OPSET_VERSION
+            convert_sparse_initializers(model.graph)
+            model = upgrade_opset(model)
             output_type = onnx.shape_inference.infer_shapes(model).graph.output[0].type.tensor_type
-        except (RuntimeError, onnx.version_converter.ConvertError, onnx.shape_inference.InferenceError) as error:
+        except (
+            RuntimeError,
+            ValueError,
+            IndexError,
+            onnx.version_converter.ConvertError,
+            onnx.shape_inference.InferenceError,
+        ) as error:
             raise EncoderError(f"the pool's encoder cannot be part of an ONNX export: {error}") from error
         self.ir_version, self._output_rank = max(IR_VERSION, model.ir_version), len(output_type.shape.dim)
         if self._output_rank not in (2, 3, 4):
             raise EncoderError("the pool's encoder does not declare its output's rank, which an ONNX export needs")
-        self._graph = onnx.compose.add_prefix_graph(model.graph, "encoder/")
+        self.opset_version, self._graph = get_opset_version(model), model.graph
+        add_name_prefix(self._graph, "encoder/")
 
     def _convert_to_maps(self, output: Value) -> Value:
         if self._output_rank != 3:
@@ -117,17 +125,24 @@ class _EmbeddedEncoder:
         body.add_alias(frame.apply("Unsqueeze", [0]), input_name)
         body.nodes += graph.node
         body.initializers += graph.initializer
-        maps = self._convert_to_maps(Value(body, graph.output[0].name).cast(np.float32))
+        # `Max` is a copy. Without one, ONNX Runtime's constant folding loses an output that an `If` yields.
+        maps = self._convert_to_maps(Value(body, graph.output[0].name).cast(np.float32).apply("Max"))
         sums, areas = _sum_boxes(maps, self._encoder.center.shape[1:3])
         means = (sums / areas).apply("Squeeze", [0]).cast(np.float32)
-        frame_shape = 3, *self._encoder.frame_size
-        return body.build_graph([_describe_tensor(frame.name, frame_shape)], [_describe_tensor(means.name, None)])
+        _, row_count, column_count, channel_count = self._encoder.center.shape
+        return body.build_graph(
+            [_describe_tensor(frame.name, (3, *self._encoder.frame_size))],
+            [_describe_tensor(means.name, (channel_count, row_count, column_count))],
+        )
+
+    def compute_maps(self, frames: Value) -> Value:
+        """Map normalized float32 [frame, 3, height, width] to [frame, channel, row, column]."""
+        return frames.apply("Scan", body=self._build_frame_graph(frames.builder.create_subgraph()), num_scan_inputs=1)
 
     def compute_levels(self, cameras: Sequence[Value]) -> Value:
         encoder, builder, (mean, deviation) = self._encoder, cameras[0].builder, self._statistics
         frames = builder.add_node("Concat", *(_resize_frames(item, encoder.frame_size) for item in cameras), axis=0)
-        frames = (frames.cast(np.float32) - mean) / deviation
-        maps = frames.apply("Scan", body=self._build_frame_graph(builder.create_subgraph()), num_scan_inputs=1)
+        maps = self.compute_maps((frames.cast(np.float32) - mean) / deviation)
         by_camera = _flatten_maps(maps).apply("Reshape", [len(cameras), -1, encoder.center[0].size])
         embeddings = by_camera.apply("Transpose", perm=[1, 0, 2]).apply("Flatten")
         levels = ((embeddings - encoder.center.ravel()) * encoder.scale).apply("Round").cast(np.float64)
@@ -214,6 +229,16 @@ class _ExportGraph:
 
 def _read_vectors(builder: GraphBuilder, name: str) -> Value:
     return Value(builder, name).apply("OptionalGetElement").cast(np.float64)
+
+
+def encode_embedded_encoder(encoder: EncoderMap) -> bytes:
+    """Return the encoder's subgraph of an export as a model for ``FrameEncoder``, with which it can be checked."""
+    embedded, builder = _EmbeddedEncoder(encoder), GraphBuilder()
+    maps = embedded.compute_maps(Value(builder, "frames"))
+    graph = builder.build_graph(
+        [_describe_tensor("frames", ["batch", 3, *encoder.frame_size])], [_describe_tensor(maps.name, None)]
+    )
+    return encode_model(graph, PRODUCER_NAME, embedded.metadata, embedded.opset_version, embedded.ir_version)
 
 
 def encode_onnx_export(tensors: Tensors, metadata: Mapping[str, str]) -> bytes:

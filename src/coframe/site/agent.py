@@ -409,7 +409,13 @@ class SiteAgent:
             if needs_export:
                 layout = await asyncio.to_thread(contributor.logs.resolve_layout, selected.assets.stem)
                 metadata = describe_revision(pool_id, selected.header.number, revision_hash)
-                self._export_writer.revision = ExportedRevision(*selected[1:], layout, metadata)
+                has_head_assets = selected.config.assets == loaded.config.assets
+                if has_head_assets and self._export_writer.lacks_offset(loaded.config, loaded.assets):
+                    with self._record_failure(NoticeKind.LOGS, "the logs are unusable", clears_notice=False):
+                        await asyncio.to_thread(lambda: create_model(loaded).update_centering())
+                self._export_writer.revision = ExportedRevision(
+                    *selected[1:], layout, metadata, contributor.logs.camera
+                )
                 self._exported_revision = head
             await self._export_writer.update_export()
             check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.

@@ -20,7 +20,13 @@ from coframe.protocol.errors import CoframeError
 from coframe.site.disclosure_policy import DisclosurePolicy, pin_limits, select_stricter_limit
 from coframe.site.legacy_settings import read_legacy_pins, read_settings_copy
 from coframe.site.manifest import Manifest, read_manifest, update_manifest
-from coframe.site.settings import SiteSettings, convert_settings, format_sources, read_settings_table
+from coframe.site.settings import (
+    SiteSettings,
+    convert_settings,
+    format_sources,
+    read_settings_table,
+    restore_settings_file,
+)
 
 _INPUT_KEYS = ("data", "logs")
 _DECLARED_KEYS = ("version", "max_submissions_per_day", "disclosure", *_INPUT_KEYS)
@@ -84,6 +90,12 @@ def build_manifest_table(directory: Path, manifest: Manifest) -> Table:
     )
 
 
+def restore_missing_settings(directory: Path, manifest: Manifest) -> None:
+    restore_settings_file(directory, build_manifest_table(directory, manifest))
+    if manifest.network is None:
+        logger.warning("add the credentials to `proxy`", path=str(directory / SETTINGS_FILE_NAME))
+
+
 def _migrate_manifest(directory: Path, manifest: Manifest, table: Table | None) -> Manifest:
     """Declare ``table``, but keep each stricter limit with which release 0.4.0 last started."""
     copy = read_settings_copy(directory)
@@ -116,12 +128,16 @@ def _complete_manifest(directory: Path, manifest: Manifest, table: Table | None)
 
 def _build_versions(directory: Path, table: Table | None) -> SettingsVersions:
     manifest = _complete_manifest(directory, read_manifest(directory), table)
+
+    def convert_table(item: Table) -> SiteSettings:
+        settings = convert_settings(directory, item, manifest.pins)
+        return replace(settings, input_generation=manifest.input_generation or 0)
+
     if table is None:
-        declared = convert_settings(directory, build_manifest_table(directory, manifest), manifest.pins)
+        declared = convert_table(build_manifest_table(directory, manifest))
         return SettingsVersions(manifest, declared, declared, None)
     declared_table = _select_other_keys(table) | tomllib.loads(manifest.declaration or "")
-    declared, edited = (convert_settings(directory, item, manifest.pins) for item in (declared_table, table))
-    return SettingsVersions(manifest, declared, edited, _format_declaration(table))
+    return SettingsVersions(manifest, convert_table(declared_table), convert_table(table), _format_declaration(table))
 
 
 def read_settings_versions(directory: Path) -> SettingsVersions:

@@ -40,7 +40,10 @@ def write_export(path: Path, content: bytes, mode: int = MODEL_EXPORT_MODE, keep
     check_export_packages(path)
     if _is_onnx(path):
         from coframe.model.onnx_export import encode_onnx_export
+        from coframe.site.onnx_check import check_embedded_encoder
 
-        content = encode_onnx_export(safetensors.numpy.load(content), _split_export(content)[0]["__metadata__"])
+        tensors = safetensors.numpy.load(content)
+        content = encode_onnx_export(tensors, _split_export(content)[0]["__metadata__"])
+        check_embedded_encoder(tensors)
     if not (keeps_equal_file and _has_content(path, content)):
         write_output_file(path, content, MODEL_EXPORT_SIGNATURE, mode)

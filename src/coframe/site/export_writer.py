@@ -8,11 +8,13 @@ from typing import NamedTuple
 from coframe.aggregation.assets import PoolAssets
 from coframe.model.formats import Int32Array
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.camera_adapter import CameraAdapter
 from coframe.site.export_files import write_export
 from coframe.site.input_layout import InputLayout
+from coframe.site.input_transform import InputTransform, is_centered, load_frame_offset
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export
-from coframe.site.site_model import load_input_transform
+from coframe.site.site_model import load_action_map, load_input_transform
 
 
 class ExportedRevision(NamedTuple):
@@ -21,6 +23,7 @@ class ExportedRevision(NamedTuple):
     weights: Int32Array  # They must not change afterwards.
     layout: InputLayout
     metadata: dict[str, str]
+    camera: CameraAdapter | None  # The adapter with which the daemon reads its logs.
 
 
 def remove_partial_exports(settings: SiteSettings) -> None:
@@ -38,6 +41,10 @@ class ExportWriter:
         self._written_inputs: object = None
         self.revision: ExportedRevision | None = None
 
+    def lacks_offset(self, config: PoolConfig, assets: PoolAssets) -> bool:
+        transform = load_input_transform(self._directory, self._settings, config, assets.stem)
+        return is_centered(config) and transform.frame_offset is None
+
     async def update_export(self) -> None:
         """Write ``revision``, unless the file has it with the same transform and layout."""
         async with self._lock:
@@ -45,8 +52,18 @@ class ExportWriter:
                 await asyncio.to_thread(self._write_export, self.revision, self._settings.export_path)
 
     def _write_export(self, revision: ExportedRevision, path: Path) -> None:
-        directory, settings, (config, assets, weights, layout, metadata) = self._directory, self._settings, revision
+        directory, settings, (config, assets, weights, layout, metadata, camera) = (
+            self._directory,
+            self._settings,
+            revision,
+        )
         transform = load_input_transform(directory, settings, config, assets.stem)
+        if (
+            transform.frame_offset is None
+            and (offset := load_frame_offset(directory, settings, config, camera)) is not None
+        ):
+            # A new adapter has no offset until the next training or scoring.
+            transform = InputTransform(offset, load_action_map(directory, settings, assets.stem, camera), camera)
         arrays = [None if part is None else part.tobytes() for part in (transform.frame_offset, transform.action_map)]
         inputs = metadata, layout, arrays, transform.camera
         if inputs != self._written_inputs:

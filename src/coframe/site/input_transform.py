@@ -54,11 +54,17 @@ def is_centered(config: PoolConfig) -> bool:
     return get_round_format(config.version).combining.centers_frames
 
 
+def hash_fit_inputs(settings: SiteSettings, *inputs: object) -> str:
+    """Bind a stored fit to ``inputs`` and to the declared logs. Release 0.5.0 stored the hashes of generation 0."""
+    generations = [settings.input_generation] if settings.input_generation else []
+    return hash_bytes(msgspec.json.encode((*inputs, *generations)))
+
+
 def _hash_inputs(settings: SiteSettings, config: PoolConfig, camera: CameraAdapter | None) -> str:
     """Cover what decides the features of a frame. New recordings replace the offset through its error."""
     options = settings.logs
     cameras = options.camera, list(options.camera_rename.items()), options.swap_red_blue
-    return hash_bytes(msgspec.json.encode((config.assets.digest, cameras, camera)))
+    return hash_fit_inputs(settings, config.assets.digest, cameras, camera)
 
 
 def list_motion_options(options: LogOptions) -> list[object]:
@@ -69,7 +75,7 @@ def list_motion_options(options: LogOptions) -> list[object]:
 
 def _hash_camera_inputs(settings: SiteSettings, stem: Stem) -> str:
     options = *list_motion_options(settings.logs), settings.logs.swap_red_blue
-    return hash_bytes(msgspec.json.encode((hash_bytes(stem.frame_projection.tobytes()), options)))
+    return hash_fit_inputs(settings, hash_bytes(stem.frame_projection.tobytes()), options)
 
 
 def can_adapt_camera(settings: SiteSettings, stem: Stem) -> bool:

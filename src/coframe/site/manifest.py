@@ -35,6 +35,7 @@ class Manifest(Message, frozen=True):
     # The keys of ``site.toml`` outside ``declaration`` at the last start or ``site apply``, as TOML. They apply while
     # the file is missing. The proxy URL has no credentials.
     other_settings: str | UnsetType = UNSET
+    input_generation: PositiveCount | UnsetType = UNSET  # How often ``site apply`` has replaced the logs.
 
 
 def copy_inputs(manifest: Manifest, source: Manifest) -> Manifest:

@@ -45,6 +45,7 @@ class SiteSettings(msgspec.Struct, frozen=True):
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
     # In version 2, `site join` writes no limit below LIMIT_FLOORS. Only an operator writes version 3.
     version: Literal[1, 2, 3] = 1
+    input_generation: Count = 0  # The manifest's, and no key of the file. The stored input transform is bound to it.
 
     def __post_init__(self) -> None:
         values = self.data if isinstance(self.data, list | tuple) else [] if self.data is None else [self.data]
@@ -100,6 +101,8 @@ def read_settings_table(directory: Path) -> dict[str, Any] | None:
     if not path.exists() or not (table := read_toml(path)):
         return None
     settings = convert_config(table, SiteSettings, str(path))
+    if "input_generation" in table:
+        raise ConfigError(f"{path}: unknown key `input_generation`")
     sources = [str(_locate_source(directory, source)) for source in settings.sources]
     for name in _resolve_weights(directory, settings.sampling).source_weights.keys() - sources:
         raise ConfigError(f"{path}: `sampling.source_weights` has {name!r}, expected one of `data`: {sources}")

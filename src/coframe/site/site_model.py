@@ -15,7 +15,7 @@ from coframe.aggregation.centering import compute_frame_offset
 from coframe.aggregation.networks import borrow_network
 from coframe.aggregation.site_votes import VoteHistory, cast_vote
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
-from coframe.datasets import LogOptions, LogSource
+from coframe.datasets import LogSource
 from coframe.datasets.clips import Clip
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions, create_generator
@@ -44,6 +44,7 @@ from coframe.site.input_transform import (
     OFFSET_SAMPLE_COUNT,
     InputTransform,
     can_adapt_camera,
+    hash_fit_inputs,
     is_centered,
     list_motion_options,
     load_camera_adapter,
@@ -74,10 +75,10 @@ class TunedModel(NamedTuple):
 
 
 def _compute_rotation_checksum(
-    rows: tuple[tuple[int, ...], ...] | None, options: LogOptions, camera: CameraAdapter | None
+    rows: tuple[tuple[int, ...], ...] | None, settings: SiteSettings, camera: CameraAdapter | None
 ) -> str:
     adapters = [] if camera is None else [camera]  # Release 0.4.0 stored checksums without one.
-    return hash_bytes(msgspec.json.encode((rows, *list_motion_options(options), *adapters)))
+    return hash_fit_inputs(settings, rows, *list_motion_options(settings.logs), *adapters)
 
 
 def _load_rotation(
@@ -86,8 +87,8 @@ def _load_rotation(
     stored = load_record(directory, StoredRotation)
     if stored is None or stored.projection_hash != hash_bytes(stem.action_projection.tobytes()):
         return None
-    is_unbound = stored.version == 1 and camera is None
-    expected = msgspec.UNSET if is_unbound else _compute_rotation_checksum(stored.rows, settings.logs, camera)
+    is_unbound = stored.version == 1 and camera is None and not settings.input_generation
+    expected = msgspec.UNSET if is_unbound else _compute_rotation_checksum(stored.rows, settings, camera)
     return stored if stored.checksum == expected else None
 
 
@@ -332,7 +333,7 @@ class SiteModel:
     def _save_rotation(self, action_map: ActionMap | None, fitted_revision: int) -> None:
         rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))
         projection_hash = hash_bytes(self.assets.stem.action_projection.tobytes())
-        checksum = _compute_rotation_checksum(rows, self.settings.logs, self.camera)
+        checksum = _compute_rotation_checksum(rows, self.settings, self.camera)
         episode_keys = tuple(self.source.list_training_keys()[:STORED_EPISODE_KEY_COUNT])
         stored = StoredRotation(
             projection_hash,

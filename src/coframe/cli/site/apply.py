@@ -10,7 +10,6 @@ from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import print_json
 from coframe.cli.site.inputs import format_inputs, match_pool_inputs
 from coframe.client.credentials import load_credentials
-from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogSource
@@ -18,16 +17,15 @@ from coframe.datasets.selection import InputSelection
 from coframe.model.stem import Stem
 from coframe.site.declaration import (
     SettingsVersions,
-    build_manifest_table,
     commit_manifest,
     commit_other_settings,
     list_changes,
     read_settings_versions,
+    restore_missing_settings,
 )
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.manifest import Manifest, copy_inputs
 from coframe.site.readers import renew_grant_times
-from coframe.site.settings import restore_settings_file
 from coframe.site.site_inputs import migrate_selection, open_other_logs, open_site_logs, record_inputs
 
 
@@ -51,6 +49,12 @@ def _resolve_inputs(directory: Path, versions: SettingsVersions, resets_inputs: 
 
     source, stem = run_with_client(directory, match_logs)
     return record_inputs(manifest, source, edited.logs, stem if manifest.match_hash else None), source
+
+
+def _replaces_logs(versions: SettingsVersions) -> bool:
+    """A further source is like new recordings, which the daemon's periodic fits follow."""
+    _, declared, edited, _ = versions
+    return not set(declared.sources) <= set(edited.sources) or declared.logs.episodes != edited.logs.episodes
 
 
 def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_json: bool) -> None:
@@ -77,6 +81,8 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
         """A running daemon can have changed the other fields meanwhile."""
         if source is not None:
             manifest = replace(copy_inputs(manifest, resolved), apply_count=manifest.apply_count + 1)
+        if resets_inputs or _replaces_logs(versions):
+            manifest = replace(manifest, input_generation=(manifest.input_generation or 0) + 1)
         return replace(manifest, declaration=declaration, reader_grant_times_ms=grant_times_ms)
 
     if not is_dry_run:
@@ -84,9 +90,7 @@ def apply_settings(directory: Path, is_dry_run: bool, resets_inputs: bool, as_js
         if source is not None:
             save_left_out(directory, source.summarize_left_out())
         if versions.edited_declaration is None and declaration is not None:
-            restore_settings_file(directory, build_manifest_table(directory, manifest))
-            if manifest.network is None:
-                click.echo(f"warning: add the credentials to `proxy` in {directory / SETTINGS_FILE_NAME}", err=True)
+            restore_missing_settings(directory, manifest)
         else:
             commit_other_settings(directory)
     if as_json:

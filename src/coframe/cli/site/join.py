@@ -26,6 +26,7 @@ from coframe.site.declaration import (
     load_settings,
     pin_disclosure_policy,
     read_settings_versions,
+    restore_missing_settings,
 )
 from coframe.site.disclosure_policy import (
     PinnedLimits,
@@ -40,7 +41,6 @@ from coframe.site.manifest import Manifest, copy_inputs, read_manifest
 from coframe.site.settings import (
     format_initial_settings,
     make_data_path_absolute,
-    restore_settings_file,
     write_settings_file,
 )
 from coframe.site.site_inputs import migrate_selection, open_other_logs, open_site_logs, record_inputs
@@ -119,7 +119,7 @@ def redeem_invitation(
         pin_disclosure_policy(directory, policy, terms)
     stored, is_declared = read_manifest(directory), False
     if not settings_path.exists() and stored.declaration is not None and not has_options:
-        restore_settings_file(directory, stored.declaration, stored.network)
+        restore_missing_settings(directory, stored)
     elif not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
         options, is_declared = source.logs.options if source else options, True
         limits = stored.pins.limits or PinnedLimits()
