@@ -66,4 +66,4 @@ obstore 0.12.1, PyAV 19.2 with FFmpeg 9.1, ONNX Runtime 1.32, HAProxy 2.6, nginx
 - etcd 3.5 and 3.6 were read but never run, and the archive has not run against Amazon S3.
 - Video has no checksums. Of the 40 damaged files above, 24 in H.264, 34 in HEVC and 4 in AV1 decoded to other pixels without an error or a flag.
 - No GPU provider, no Squid and no earlier PyAV or ONNX Runtime was run. If a GPU provider fails, ONNX Runtime falls back to the CPU, and says so on standard output.
-- etcd's default quota of 2 GiB bounds the chain's headers. Nothing raises it.
+- etcd's default quota of 2 GiB bounded the chain's headers. The nodes now turn it off.

@@ -98,11 +98,11 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | cluster 1 | fixed | [damaged-metadata-value](damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
-| cluster 4, cluster 5 | open in part | [forks-from-old-disks](forks-from-old-disks.md) | `node/test_start_check.py`, `node/cluster/test_old_disks.py` |
+| cluster 4, cluster 5 | [fixed in 0.5.0](../pool-log.md), but for [the forks of 0.5.0](0.5.0.md) | [forks-from-old-disks](forks-from-old-disks.md) | `node/test_start_check.py`, `node/cluster/test_old_disks.py` |
 | cluster 6 | open in part | [restore-limits](restore-limits.md) | `node/cluster/test_reconciliation.py` |
 | cluster 7, model 26 | open in part | [restore-limits](restore-limits.md) | `node/cluster/test_reconciliation.py` |
-| cluster 8 | open in part | [old-state-under-restored-node](old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
-| cluster 9 | open | [running-majority-stays-down](running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
+| cluster 8 | [fixed in 0.5.0](../pool-log.md) | [old-state-under-restored-node](old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
+| cluster 9 | [open in part](../restart-beside-absent-node.md) | [running-majority-stays-down](running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | cluster 10 | fixed | [slow-minorities](slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 11 | fixed | [slow-minorities](slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 12 | fixed | [slow-minorities](slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
@@ -508,5 +508,5 @@ The median round is 46% longer, and a delta takes 75% more CPU time. Earlier com
 | trace review 4 | fixed | [upgraded-site-withholds-last-answer](upgraded-site-withholds-last-answer.md) | `site/test_changing_trace.py` |
 | trace review 5 | fixed | [changed-manifest-fails-audit](changed-manifest-fails-audit.md) | `site/test_changing_trace.py` |
 | VP9 with rate changes, jitter and loss | [fixed in 0.5.0](../log-assumptions.md) | [frequent-vp9-losses](frequent-vp9-losses.md) | `logs/test_bag_faults.py`, `logs/test_undetectable_faults.py` |
-| X1 | open | [running-majority-stays-down](running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
+| X1 | [open in part](../restart-beside-absent-node.md) | [running-majority-stays-down](running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | X2 to X12 | text corrected | [documented-limits](documented-limits.md) | None |

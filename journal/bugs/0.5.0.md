@@ -1,0 +1,226 @@
+# The bugs of 0.5.0
+
+Every bug that was found in 0.5.0 or in its fixes, with its outcome. Each entry says who found it, how it showed, the cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) describe what is open.
+An ID names a tester's report and a number in it. The reports named `second` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug.
+
+| ID | Outcome | Entries |
+|---|---|---|
+| guards 1 | fixed | [reissued-site-forks-chain](reissued-site-forks-chain.md) |
+| guards 2 | fixed | [unsigned-log-head-stops-pool](unsigned-log-head-stops-pool.md) |
+| guards 3 | fixed | [replaced-node-key-blocks-recovery](replaced-node-key-blocks-recovery.md) |
+| guards 4 | fixed | [lagging-site-cannot-catch-up](lagging-site-cannot-catch-up.md) |
+| guards 5 | fixed | [altered-chain-blocks-administration](altered-chain-blocks-administration.md) |
+| guards 6 | fixed | [former-administrator-removes-nodes](former-administrator-removes-nodes.md) |
+| guards 7 | fixed | [held-revocation-is-undone](held-revocation-is-undone.md) |
+| guards 8 | fixed | [restored-pool-serves-deltas](restored-pool-serves-deltas.md) |
+| guards 9 | fixed | [key-withdrawals-not-logged](key-withdrawals-not-logged.md) |
+| guards 10 | fixed | [reissued-sites-deadlock-recovery](reissued-sites-deadlock-recovery.md) |
+| guards 11 | fixed | [root-rotation-after-restore](root-rotation-after-restore.md) |
+| guards 12 | fixed | [approval-applies-nothing](approval-applies-nothing.md) |
+| guards 13 | fixed | [log-upload-stalls-worker](log-upload-stalls-worker.md) |
+| guards 14 | fixed | [member-changes-skip-approval](member-changes-skip-approval.md) |
+| guards 15 | fixed | [member-changes-skip-approval](member-changes-skip-approval.md) |
+| guards 16 | fixed | [one-member-blocks-key-rotations](one-member-blocks-key-rotations.md) |
+| core 1 | fixed | [small-fill-blocks-publication](small-fill-blocks-publication.md) |
+| core 2 | fixed | [references-not-repaired](references-not-repaired.md) |
+| core 3 | fixed | [restore-drops-references](restore-drops-references.md) |
+| core 4 | fixed | [lagging-site-cannot-catch-up](lagging-site-cannot-catch-up.md) |
+| core 5 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| core 6 | fixed | [outage-discards-share](outage-discards-share.md) |
+| core 7 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
+| core 8 | fixed | [recovery-discards-unreadable-round](recovery-discards-unreadable-round.md) |
+| core 9 | fixed | [full-disks-block-round-end](full-disks-block-round-end.md) |
+| core 10 | fixed | [wrong-heartbeat-crashes-peers](wrong-heartbeat-crashes-peers.md) |
+| core 11 | fixed | [wrong-heartbeat-closes-round](wrong-heartbeat-closes-round.md) |
+| operator 1 | fixed | [abandoned-sites-block-rounds](abandoned-sites-block-rounds.md) |
+| operator 2 | fixed | [references-not-repaired](references-not-repaired.md) |
+| operator 3 | fixed | [restore-forks-key-set](restore-forks-key-set.md) |
+| operator 4 | fixed | [restore-with-replaced-api-authority](restore-with-replaced-api-authority.md) |
+| operator 5 | fixed in part | [restore-in-first-grown-round](restore-in-first-grown-round.md) |
+| operator 6 | fixed | [restore-drops-references](restore-drops-references.md) |
+| operator 7 | fixed | [move-deadlocks-two-regions](move-deadlocks-two-regions.md) |
+| operator 8 | fixed | [invitation-from-before-upgrade](invitation-from-before-upgrade.md) |
+| operator 9 | fixed | [root-rotation-after-restore](root-rotation-after-restore.md) |
+| operator 10 | fixed | [grown-bundle-has-extra-file](grown-bundle-has-extra-file.md) |
+| records 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| records 2 | fixed | [rollback-loses-open-round](rollback-loses-open-round.md) |
+| records 3 | fixed | [rollback-leaves-false-evidence](rollback-leaves-false-evidence.md) |
+| records 4 | fixed | [rollback-penalizes-answered-audit](rollback-penalizes-answered-audit.md) |
+| replay 1 | fixed | [equal-payloads-fill](equal-payloads-fill.md) |
+| replay 2 | fixed | [replay-skips-authorization](replay-skips-authorization.md) |
+| replay 3 | fixed | [explain-omits-fills](explain-omits-fills.md), [fill-above-residual-limit](fill-above-residual-limit.md) |
+| replay 4 | fixed | [revoked-delta-filled](revoked-delta-filled.md) |
+| replay 5 | fixed | [reissued-site-cannot-replay](reissued-site-cannot-replay.md) |
+| limits 1 | fixed | [probes-starve-a-restarted-pool](probes-starve-a-restarted-pool.md) |
+| limits 2 | fixed in part | [repair-misses-old-rounds](repair-misses-old-rounds.md) |
+| limits 3 | fixed | [read-events-break-backups](read-events-break-backups.md) |
+| limits 4 | fixed | [joins-block-openings](joins-block-openings.md) |
+| follow-up 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
+| follow-up 2 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| follow-up 3 | fixed in part | [trial-restore-revokes-keys](trial-restore-revokes-keys.md) |
+| follow-up 4 | fixed | [growth-releases-best-revision](growth-releases-best-revision.md) |
+| follow-up 5 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| follow-up 6 | fixed | [backup-skips-references](backup-skips-references.md) |
+| follow-up 7 | fixed | [named-indices-not-sampled](named-indices-not-sampled.md) |
+| follow-up 8 | fixed | [key-withdrawals-not-logged](key-withdrawals-not-logged.md) |
+| follow-up 9 | fixed | [abort-in-recovery](abort-in-recovery.md) |
+| follow-up 10 | fixed | [site-rotation-withholds-revision](site-rotation-withholds-revision.md) |
+| partial-faults 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| partial-faults 2 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| partial-faults 3 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| partial-faults 4 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| partial-faults 5 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| separate-machines 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| separate-machines 2 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| separate-machines 3 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| separate-machines 4 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| separate-machines 5 | open | [margin-after-short-fault](margin-after-short-fault.md) |
+| site 1 | fixed | [stale-listing-blocks-training](stale-listing-blocks-training.md) |
+| site 2 | fixed | [renamed-named-episodes-trained-on](renamed-named-episodes-trained-on.md) |
+| site 3 | fixed | [long-bags-leave-one-episode-in-batch](long-bags-leave-one-episode-in-batch.md) |
+| site 4 | fixed | [frequent-rescans-freeze-batch](frequent-rescans-freeze-batch.md) |
+| site 5 | fixed | [partial-download-refused](partial-download-refused.md) |
+| site 7 | fixed | [store-outage-keeps-deleted-recordings](store-outage-keeps-deleted-recordings.md) |
+| site 8 | fixed | [rescan-misses-deleted-episodes](rescan-misses-deleted-episodes.md) |
+| site 9 | fixed | [removed-episode-keeps-unit-ambiguous](removed-episode-keeps-unit-ambiguous.md) |
+| site 10 | open | [limit-edit-discards-buffer](limit-edit-discards-buffer.md) |
+| site 11 | fixed | [batches-undercount-data-sets](batches-undercount-data-sets.md) |
+| public-reports 1 | fixed | [stored-frame-times-ignored](stored-frame-times-ignored.md) |
+| public-reports 2 | fixed | [clock-read-as-action](clock-read-as-action.md) |
+| public-reports 3 | fixed | [ros2-byte-signed](ros2-byte-signed.md) |
+| public-reports 4 | fixed | [depth-map-as-camera](depth-map-as-camera.md) |
+| public-reports 5 | fixed | [unparsable-key-ends-listing](unparsable-key-ends-listing.md) |
+| public-reports 6 | fixed | [ros-definition-refused](ros-definition-refused.md) |
+| public-reports 7 | fixed | [aws-variables-refused](aws-variables-refused.md) |
+| public-reports 8 | fixed | [unsupported-representation-unnamed](unsupported-representation-unnamed.md) |
+| public-reports 9 | fixed | [unsupported-representation-unnamed](unsupported-representation-unnamed.md) |
+| public-reports 10 | fixed | [directory-marker-as-log](directory-marker-as-log.md) |
+| public-reports 11 | fixed | [unsupported-representation-unnamed](unsupported-representation-unnamed.md) |
+| dependencies 1 | fixed | [unservable-object-stops-site](unservable-object-stops-site.md) |
+| dependencies 2 | fixed | [unparsable-key-ends-listing](unparsable-key-ends-listing.md) |
+| dependencies 3 | fixed | [prefix-policy-refused](prefix-policy-refused.md) |
+| dependencies 4 | fixed | [aws-variables-refused](aws-variables-refused.md) |
+| dependencies 5 | fixed | [skipped-counter-falls](skipped-counter-falls.md) |
+| dependencies 6 | fixed | [chart-repeated-join](chart-repeated-join.md) |
+| dependencies 8 | fixed | [aws-variables-refused](aws-variables-refused.md) |
+| dependencies 9 | fixed | [directory-marker-as-log](directory-marker-as-log.md) |
+| dependencies 10 | fixed | [rosbags-lower-bound](rosbags-lower-bound.md) |
+| dependencies 11 | open | [chart-regions](chart-regions.md) |
+| dependencies 12 | open | [chart-rolling-update](chart-rolling-update.md) |
+| pilot 1 | fixed in part | [round-waits-for-revoked-site](round-waits-for-revoked-site.md) |
+| pilot 2 | fixed | [unit-advice-wrong-factor](unit-advice-wrong-factor.md) |
+| pilot 3 | fixed | [growth-explained-as-conversion](growth-explained-as-conversion.md) |
+| pilot 4 | fixed | [evaluate-blames-pairing](evaluate-blames-pairing.md) |
+| pilot 5 | fixed | [example-ratios-outdated](example-ratios-outdated.md) |
+| pilot 6 | fixed | [configure-applies-ignored-keys](configure-applies-ignored-keys.md) |
+| dashboard 1 | fixed | [stalled-rounds-not-reported](stalled-rounds-not-reported.md) |
+| dashboard 2 | fixed | [extension-counts-sites](extension-counts-sites.md) |
+| dashboard 3 | fixed | [recovery-notice-omits-organizations](recovery-notice-omits-organizations.md) |
+| dashboard 4 | open | [no-page-without-quorum](no-page-without-quorum.md) |
+| dashboard 5 | fixed | [withheld-revision-mixed-into-tiles](withheld-revision-mixed-into-tiles.md) |
+| dashboard 6 | fixed | [dashboard-small-faults](dashboard-small-faults.md) |
+| review 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
+| review 2 | fixed | [wrong-heartbeat-crashes-peers](wrong-heartbeat-crashes-peers.md) |
+| review 3 | fixed | [wrong-heartbeat-closes-round](wrong-heartbeat-closes-round.md) |
+| review 4 | fixed | [full-disks-block-round-end](full-disks-block-round-end.md) |
+| review 5 | fixed | [wrong-refusal-gives-offense](wrong-refusal-gives-offense.md) |
+| review 6 | fixed | [timeout-accepts-best-revision](timeout-accepts-best-revision.md) |
+| review 7 | fixed | [witness-dies-silently](witness-dies-silently.md) |
+| review 8 | fixed | [worker-outlives-recovery](worker-outlives-recovery.md) |
+| review 9 | fixed | [unloadable-round-has-no-deadline](unloadable-round-has-no-deadline.md) |
+| review 10 | fixed | [references-of-replaced-report](references-of-replaced-report.md) |
+| review 11 | fixed | [outage-discards-share](outage-discards-share.md) |
+| review 12 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| review 13 | fixed | [key-follower-is-unsupervised](key-follower-is-unsupervised.md) |
+| review 14 | fixed | [hung-worker-never-restarted](hung-worker-never-restarted.md) |
+| review 15 | fixed | [trust-lock-blocks-site](trust-lock-blocks-site.md) |
+| second core 2 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
+| second core 3 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
+| second clients 1 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
+| second operator 1 | fixed | [unlogged-revocation-blocks-restore](unlogged-revocation-blocks-restore.md) |
+| second operator 2 | fixed | [full-disk-skips-api-certificate](full-disk-skips-api-certificate.md) |
+| second operator 3 | fixed | [thread-start-hangs](thread-start-hangs.md) |
+| second operator 4 | fixed in part | [interrupted-removal-stops-rounds](interrupted-removal-stops-rounds.md) |
+| second operator 5 | fixed | [interrupted-authority-blocks-certification](interrupted-authority-blocks-certification.md) |
+| second operator 6 | fixed | [full-restored-disk-blames-sites](full-restored-disk-blames-sites.md) |
+| second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
+| known 1 | fixed | [disks-before-first-sites-fork](disks-before-first-sites-fork.md) |
+| known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
+| known 3 | open | [disks-before-a-discontinuity](disks-before-a-discontinuity.md) |
+| known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
+| known 5 | fixed | [forged-header-of-earlier-release](forged-header-of-earlier-release.md) |
+| known 6 | open | [small-pools-have-no-slack](small-pools-have-no-slack.md) |
+| known 7 | open | [memory-snapshots-skip-recovery](memory-snapshots-skip-recovery.md) |
+| known 8 | fixed | [margin-after-damage](margin-after-damage.md) |
+| known 9 | fixed | [rollback-drops-saved-deltas](rollback-drops-saved-deltas.md) |
+| known 10 | open | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
+| known 11 | open | [trust-disk-loses-deltas](trust-disk-loses-deltas.md) |
+| known 12 | open: it needs Byzantine consensus |  |
+| known 13 | open | [restore-limits](restore-limits.md) |
+| known 14 | open | [audit-sampling](audit-sampling.md) |
+| known 15 | open | [audit-sampling](audit-sampling.md) |
+| known 16 | open | [group-limits](../group-limits.md) |
+| known 17 | open | [repeated-processor-error](repeated-processor-error.md) |
+| known 18 | open | [second-challenge-after-rollback](second-challenge-after-rollback.md) |
+| known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
+| known 20 | fixed in part | [small-pool-regression](small-pool-regression.md) |
+| known 21 | open | [flipped-sign-or-swapped-arms](flipped-sign-or-swapped-arms.md) |
+| known 22 | open | [damage-without-checksum](damage-without-checksum.md) |
+| known 23 | open | [slow-episodes-in-another-unit](slow-episodes-in-another-unit.md) |
+| known 24 | open | [held-out-after-upgrade-from-0-3](held-out-after-upgrade-from-0-3.md) |
+| known 25 | open | [changed-copy-of-held-out-episode](changed-copy-of-held-out-episode.md) |
+| known 26 | open | [explain-thresholds](explain-thresholds.md) |
+| known 27 | open | [error-reports-miss-sites](error-reports-miss-sites.md) |
+| known 28 | fixed | [ready-without-certified-key](ready-without-certified-key.md) |
+| known 29 | open | [replay-passes-unchecked-rounds](replay-passes-unchecked-rounds.md) |
+| known 30 | open | [old-format-limits](old-format-limits.md) |
+| known 31 | open | [turnover](../turnover.md) |
+| known 32 | open | [floor-plan-disclosure](floor-plan-disclosure.md) |
+| known 33 | open | [one-host-knows-audit-seeds](one-host-knows-audit-seeds.md) |
+| known 34 | open | [host-drops-unused-change](host-drops-unused-change.md) |
+| known 35 | open | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
+| known 36 | open | [turnover](../turnover.md) |
+| known 37 | open | [organizations](../organizations.md) |
+| known 38 | open | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
+| known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
+| known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
+| known 41 | open | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
+| known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |
+| known 43 | open | [restart-beside-absent-node](../restart-beside-absent-node.md) |
+| known 44 | open | [restart-waits-for-sites](restart-waits-for-sites.md) |
+| known 45 | open | [adoption-after-two-restores](adoption-after-two-restores.md) |
+| known 46 | open | [slow-founder](slow-founder.md) |
+| known 47 | open | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
+| known 48 | open | [large-budgets](../large-budgets.md) |
+| known 49 | open | [concurrent-working-copies](concurrent-working-copies.md) |
+| known 50 | fixed | [damaged-extract-fails-site-replay](damaged-extract-fails-site-replay.md), [wrong-refusal-gives-offense](wrong-refusal-gives-offense.md) |
+| known 51 | open | [two-regions-have-no-margin](two-regions-have-no-margin.md) |
+| known 52 | fixed | [logged-record-not-rebuilt](logged-record-not-rebuilt.md) |
+| known 53 | open | [queued-download-times-out](queued-download-times-out.md) |
+| known 54 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| known 55 | open | [faulty-receivers](../faulty-receivers.md) |
+| known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |
+| known 57 | open | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
+| known 58 | open | [honest-weights](../honest-weights.md) |
+| known 59 | open | [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
+| known 60 | open | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
+| known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
+| known 62 | open | [large-budgets](../large-budgets.md) |
+| known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
+| known 64 | open | [data-centre-cost](../data-centre-cost.md) |
+| known 65 | open | [region-loss](../region-loss.md) |
+| known 66 | open | [headline](../headline.md) |
+| known 67 | open | [eased-tests](eased-tests.md) |
+| known 68 | open | [kubernetes](../kubernetes.md) |
+| known 69 | fixed: `tests/test_known_issues.py` |  |
+| known 70 | fixed | [old-node-copy-gets-no-chain](old-node-copy-gets-no-chain.md) |
+| known 71 | open | [intermittent-tests](intermittent-tests.md) |
+| known 72 | open | [nondeterministic-tests](nondeterministic-tests.md) |
+| known 73 | fixed in part | [witness-enrollments](../witness-enrollments.md) |
+| known 74 | open | [promise-check](../promise-check.md) |
+| known 75 | open | [changed-tests-0.5.0](../changed-tests-0.5.0.md) |
+| known 76 | open | [case-scripts](../case-scripts.md) |
+| known 77 | open |  |
+| A lead, or found during a fix | open | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
+| A lead, or found during a fix | fixed | [other-logs-change-stored-sides](other-logs-change-stored-sides.md) |
+| A lead, or found during a fix | fixed | [trial-restore-deletes-archive](trial-restore-deletes-archive.md) |
