@@ -3,7 +3,6 @@
 import json
 import shutil
 
-import h5py
 import pytest
 from msgspec.structs import replace
 
@@ -12,10 +11,8 @@ from coframe.client.pool_cache import PoolCache
 from coframe.client.transport import PoolClient
 from coframe.datasets import open_logs
 from coframe.formats import get_round_format
-from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.manifest import Manifest
-from coframe.site.site_inputs import HELD_OUT_FILE_NAME
 from tests.site.test_commands import run_command
 
 
@@ -28,20 +25,6 @@ async def test_sample_has_the_settings_of_the_open_or_next_round(pool, site_dire
     await run_command("site", "disclosure", "-d", site_directory, "--output-directory", tmp_path / "sample")
     exact_size = get_round_format(pool.config.version).get_payload_size(pool.next_config)
     assert ((tmp_path / "sample" / "payload.bin").stat().st_size == exact_size) != is_round_open
-
-
-async def test_disclosure_of_other_logs_keeps_the_held_out_file(pool, site_directory, tmp_path):
-    pool.open_round()
-    await run_command("site", "disclosure", "-d", site_directory)
-    expected = (site_directory / HELD_OUT_FILE_NAME).read_bytes()
-    raw = generate_raw_episodes(77, 40)
-    with h5py.File(path := tmp_path / "other.hdf5", "w") as file:
-        for index, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
-            file[f"data/demo_{index}/obs/front_image"] = frames[:-1]
-            file[f"data/demo_{index}/actions"] = actions.astype("float32")
-    options = "--data", path, "--output-directory", tmp_path / "sample"
-    await run_command("site", "disclosure", "-d", site_directory, *options)
-    assert (site_directory / HELD_OUT_FILE_NAME).read_bytes() == expected
 
 
 async def test_next_configuration_replaces_one_that_a_restore_has_lost(pool, credentials):

@@ -4,7 +4,7 @@ import secrets
 import shutil
 import tempfile
 import time
-from contextlib import AbstractContextManager, closing, nullcontext, suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,7 +17,6 @@ from coframe.client.pool_cache import PoolCache, RoundTerms, fetch_next_base
 from coframe.client.transport import PoolClient
 from coframe.datasets import LogError, LogSource
 from coframe.datasets.episode_keys import compute_prefix_key
-from coframe.datasets.held_out import HeldOutSplit
 from coframe.formats import get_round_format
 from coframe.formats.growth import fit_assets
 from coframe.model.frame_encoder import EncoderError
@@ -32,7 +31,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.readers import ReaderHistory
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.contributor import TrainingJob
-from coframe.site.declaration import load_settings, pin_disclosure_policy
+from coframe.site.declaration import pin_disclosure_policy
 from coframe.site.disclosure_policy import (
     DisclosurePolicy,
     check_submission,
@@ -43,8 +42,7 @@ from coframe.site.log_contributor import LogContributor
 from coframe.site.manifest import read_manifest
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.readers import check_readers, describe_reader_changes, fetch_reader_history, save_reader_history
-from coframe.site.revision_commands import create_temporary_split
-from coframe.site.settings import SiteSettings, has_same_sources
+from coframe.site.settings import SiteSettings
 from coframe.site.site_inputs import CACHE_DIRECTORY_NAME
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import read_state
@@ -124,17 +122,6 @@ async def _get_open_terms(pool: PoolClient, cache: PoolCache, status: RoundStatu
     return RoundTerms(await cache.get_config(pool, status.record.message.config), status.record.message.quorum)
 
 
-def _select_split(
-    directory: Path, settings: SiteSettings, config: PoolConfig
-) -> AbstractContextManager[HeldOutSplit | None]:
-    """Give None for the site's own logs. Other logs get the sides that the site would give them."""
-    configured = load_settings(directory)
-    if not configured.sources or has_same_sources(settings, configured):
-        return nullcontext()
-    min_count = get_required_transition_count(settings.disclosure, config.recipe.local_steps * BATCH_SIZE)
-    return create_temporary_split(directory, settings.select_thread_count(), min_count)
-
-
 def _find_exceeded_limit(
     directory: Path,
     settings: SiteSettings,
@@ -149,10 +136,7 @@ def _find_exceeded_limit(
             check_readers(history, policy.readers, read_manifest(directory).reader_grant_times_ms)
         check_submission_rate(read_state(directory).commitment_times_ms, settings.max_submissions_per_day)
         if settings.data is not None:
-            with (
-                _select_split(directory, settings, terms.config) as split,
-                closing(SiteLogs(directory, settings, split=split, round_config=terms.config)) as logs,
-            ):
+            with closing(SiteLogs(directory, settings, round_config=terms.config)) as logs:
                 transition_count = estimate_distinct_transitions(logs.select_stem(stem), terms.config, policy)
             check_submission(terms.config, terms.quorum, transition_count, policy)
     except (DisclosureError, LogError, EncoderError) as error:
@@ -258,19 +242,19 @@ async def write_sample_submission(
     assets = fit_assets(config, await cache.get_assets(pool, config.assets))
     weights = np.frombuffer(await pool.download_blob(record.base_weights), np.int32)
     context = derive_trace_context(record, pool.credentials.name)
+    contributor = LogContributor(directory, settings)
     create_directory(output_directory, PRIVATE_DIRECTORY_MODE)
     # The trace has the training transitions, and a killed command leaves it behind.
     create_directory(cache_directory := directory / CACHE_DIRECTORY_NAME, PRIVATE_DIRECTORY_MODE)
     _delete_stale_traces(cache_directory)
-    with (
-        _select_split(directory, settings, config) as split,
-        closing(LogContributor(directory, settings, split=split)) as contributor,
-        tempfile.TemporaryDirectory(prefix="sample-", dir=cache_directory) as trace_directory,
-    ):
-        job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
-        contents = [contributor.build_contribution(job).payload]
-        prover = contributor.create_prover(job.directory)
-        contents += [prover.answer(index, secrets.token_bytes(32)) for index in range(EXCHANGE_COUNT)]
+    try:
+        with tempfile.TemporaryDirectory(prefix="sample-", dir=cache_directory) as trace_directory:
+            job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
+            contents = [contributor.build_contribution(job).payload]
+            prover = contributor.create_prover(job.directory)
+            contents += [prover.answer(index, secrets.token_bytes(32)) for index in range(EXCHANGE_COUNT)]
+    finally:
+        contributor.close()
     for path, content in zip(paths, contents, strict=True):
         write_file_atomically(path, content, PRIVATE_FILE_MODE)
     return paths

@@ -16,7 +16,6 @@ from coframe.audit.prover import Prover
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.audit.transcript import AuditError
 from coframe.concurrency.background import BackgroundGate
-from coframe.datasets.held_out import HeldOutSplit
 from coframe.formats import get_round_format
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
@@ -140,11 +139,9 @@ class _PrioritizedResponder:
 class LogContributor(Contributor):
     """Trains with the site's input transform, in its fixed frame if it has one, and predicts the gates' verdict."""
 
-    def __init__(
-        self, directory: Path, settings: SiteSettings, is_daemon: bool = False, split: HeldOutSplit | None = None
-    ) -> None:
-        """Only the daemon fits and stores the transform: a command may read other logs, with a ``split``."""
-        self.logs, self.gate = SiteLogs(directory, settings, is_daemon, split), BackgroundGate()
+    def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
+        """Only the daemon fits and stores the transform: a command may read other logs."""
+        self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()
         self._directory, self._settings, self._is_daemon = directory, settings, is_daemon
         super().__init__(self.logs, thread_count=settings.select_thread_count())
 

@@ -156,13 +156,13 @@ async def evaluate_revisions(
 
 
 @contextmanager
-def create_temporary_split(directory: Path, thread_count: int, min_transition_count: int = 0) -> Iterator[HeldOutSplit]:
-    """For other logs: the site's episodes keep their sides, and its held-out file does not change."""
+def _create_temporary_split(directory: Path, thread_count: int) -> Iterator[HeldOutSplit]:
+    """For other logs: the site's episodes keep their sides, and ``min_transition_count`` does not apply."""
     with TemporaryDirectory() as temporary_directory:
         path = Path(temporary_directory, HELD_OUT_FILE_NAME)
         with suppress(FileNotFoundError):
             shutil.copyfile(directory / HELD_OUT_FILE_NAME, path)
-        yield HeldOutSplit(path, min_transition_count, thread_count)
+        yield HeldOutSplit(path, thread_count=thread_count)
 
 
 async def write_tuned_revision(
@@ -180,7 +180,7 @@ async def write_tuned_revision(
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
     with (
-        create_temporary_split(directory, settings.select_thread_count()) if is_other_data else nullcontext() as split,
+        _create_temporary_split(directory, settings.select_thread_count()) if is_other_data else nullcontext() as split,
         closing(SiteLogs(directory, settings, split=split, round_config=await find_round_config(pool))) as logs,
     ):
         source = logs.select_stem(assets.stem, config)
