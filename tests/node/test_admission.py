@@ -202,9 +202,9 @@ async def test_concurrent_answers_on_different_nodes_record_exactly_one(tmp_path
         (site,) = await pool.enroll_members("site")
         await site.submit_payload(build_commitment(site, await pool.open_round(), PAYLOAD), PAYLOAD)
         clients = [await pool.create_client("site", site.credentials.key) for _ in range(3)]
-        for node_index, client in enumerate(clients):
-            client.connection.select_node(node_index)
         for index in range(2):
+            for node_index, client in enumerate(clients):  # A client moves to another node to confirm a refusal.
+                client.connection.select_node(node_index)
             requests = [client.send_answer(1, index, os.urandom(64)) for client in clients]
             replies = await asyncio.gather(*requests, return_exceptions=True)
             assert [getattr(reply, "reason", None) for reply in replies].count(Reason.CONFLICTING_ANSWER) == 2

@@ -28,7 +28,8 @@ async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, 
     )
     options = Mock(archive_url="", retention_round_count=retention_round_count)
     for ended_round_number in (9, 12):
-        catalog = LedgerCatalog(metadata, Mock(peers=Mock(node_index=0, node_count=1), options=options))
+        blobs = Mock(peers=Mock(node_index=0, node_count=1), options=options, archive=None)
+        catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=ended_round_number, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])

@@ -45,7 +45,7 @@ def test_messages_that_differ_in_an_unknown_field_are_unequal():
     ("data", "expected"),
     [
         (b'{"added":1,"upload_offset":-1}', "upload_offset"),
-        (b'{"added":1,"receipt":{"message":{"version":9}}}', f"version is 9, expected at most 5 in release {RELEASE}"),
+        (b'{"added":1,"receipt":{"message":{"version":9}}}', f"version is 9, expected at most 6 in release {RELEASE}"),
         (b"<html>", "malformed"),
     ],
 )

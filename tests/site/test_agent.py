@@ -216,6 +216,8 @@ async def test_round_that_ends_during_decoding_is_missed_and_no_clip_is_decoded_
         return read_clip(reader, index, on_frame)
 
     monkeypatch.setattr(ClipReader, "read_clip", read_permitted_clip)
+    # On a busy machine, clips would be read in parallel, and a later one could take an earlier one's permit.
+    monkeypatch.setattr("coframe.datasets.clips._MIN_PARALLEL_DURATION_S", 3600)
     monkeypatch.setattr("coframe.site.agent.LOADING_LOG_INTERVAL_S", 0)
     policy = DisclosurePolicy(min_transition_count=210)
     pool.open_round()

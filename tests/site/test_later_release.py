@@ -66,11 +66,12 @@ async def test_unknown_reason_for_a_skipped_round(pool, nodes, create_site, monk
 async def test_unknown_reason_for_a_request(pool, nodes, create_site, status, expected_code):
     """The HTTP status says whether to retry."""
     refused_targets = []
+    refusal_count = len(nodes) // 2 + 1 if expected_code else 1  # A permanent refusal needs a majority of the nodes.
 
     async def refuse_first_commitment(point, request):
-        if point == "commitment" and not refused_targets:
+        if point == "commitment" and len(refused_targets) < refusal_count:
             refused_targets.append(request.path)
-            if expected_code:
+            if expected_code and len(refused_targets) == refusal_count:
                 pool.end_round(is_published=False)
             error_type = web.HTTPServiceUnavailable if status == 503 else web.HTTPConflict
             raise error_type(text=encode_message(Refusal("later_reason", "not now")).decode())

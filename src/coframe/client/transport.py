@@ -160,12 +160,12 @@ class PoolClient:
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
         """After a failure, the rest of the answer is sent only while its challenge is open."""
         upload = Upload(f"/v1/rounds/{round_number}/answers/{exchange_index}", answer, hash_bytes(answer))
-        is_retry = False
+        is_retry = was_refused = False
 
         async def send_while_open(attempt: Attempt) -> SubmissionStatus:
-            nonlocal is_retry
+            nonlocal is_retry, was_refused
             offset = 0
-            if is_retry:
+            if is_retry and not was_refused:
                 status: SubmissionStatus = await attempt.send_request(_build_status_request(round_number, True))
                 if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
                     return status
@@ -174,7 +174,7 @@ class PoolClient:
             try:
                 return await upload.send_remainder(attempt, offset)
             except RefusalError as error:  # The next node must judge the same answer, and not only report its status.
-                is_retry = error.reason.is_retryable or error.reason is Reason.UNAUTHENTICATED
+                was_refused |= not error.reason.is_retryable and error.reason is not Reason.UNAUTHENTICATED
                 raise
 
         return await self._request_status(send_while_open)
