@@ -8,12 +8,23 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.key_changes import fetch_key_status
 from coframe.admin.pki import create_successor
 from coframe.admin.pool_directory import load_authorities
 from coframe.admin.root_key import RootKeyFile
+from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.transport import ClientOptions, PoolClient
+from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.key_changes import KeySetChange, build_next_chain
+from coframe.protocol.key_changes import (
+    KeySetChange,
+    build_first_chain,
+    build_first_root,
+    build_next_chain,
+    merge_chains,
+)
 from coframe.protocol.sealing import PrivateKeys
+from coframe.protocol.trust import PoolOrigin
 from tests.administration.test_key_rotation import KeyPool, list_node_keys
 from tests.support.commands import invoke_command
 
@@ -107,3 +118,67 @@ async def test_restored_node_is_certified_after_an_interrupted_rotation_of_the_a
     await restore_offline_copy(pool, tmp_path)
     await pool.run_command("reconcile")
     assert (await pool.run_round(1))[0].revision == 1
+
+
+async def restore_without_rotations(pool: KeyPool, tmp_path: Path, *commands: str) -> Credentials:
+    """Resume from the offline copy. Return the only credentials that have the key sets of ``commands``."""
+    await pool.run_round(1)
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    for command in commands:
+        await pool.run_command(command)
+    late_credentials = load_credentials(shutil.copytree(pool.admin_directory, tmp_path / "late"))
+    await restore_offline_copy(pool, tmp_path)
+    await pool.open_site("a")
+    await pool.run_command("reconcile")
+    return late_credentials
+
+
+async def send_refused_chain(pool: KeyPool, late_credentials: Credentials) -> None:
+    expected = (await fetch_key_status(pool.administrator)).chain
+    async with PoolClient(late_credentials, ClientOptions(retry_timeout_s=1)) as late_client:
+        with pytest.raises(CoframeError, match="has not certified"):
+            await late_client.get_round()
+    assert (await fetch_key_status(pool.administrator)).chain == expected
+
+
+@pytest.mark.parametrize(("rotation_count", "is_restarted"), [(1, False), (2, False), (2, True)])
+async def test_key_set_that_a_member_sends_after_the_restore_replaces_no_data_key(
+    pool, tmp_path, rotation_count, is_restarted
+):
+    late_credentials = await restore_without_rotations(pool, tmp_path, *["rotate-data-key"] * rotation_count)
+    if is_restarted:
+        await pool.sites.pop("a").__aexit__(None, None, None)
+        await pool.cluster.stop()
+        await pool.start_nodes()
+    await send_refused_chain(pool, late_credentials)
+    assert "holds a key set that the restore" in await pool.run_command("status", "--json")
+    if is_restarted:
+        with pytest.raises(CoframeError, match="read-only"):
+            await pool.run_command("reconcile", "--wait-s", 0)
+        await pool.open_site("a")
+    await pool.run_command("reconcile")
+    assert "holds a key set that the restore" not in await pool.run_command("status", "--json")
+    await pool.cluster.stop()
+    await pool.start_nodes()
+    await pool.run_command("reconcile")
+    async with PoolClient(late_credentials) as late_client:
+        assert (await late_client.get_head()).message.number == 1
+    assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_root_that_a_member_sends_after_the_restore_replaces_no_data_key(pool, tmp_path):
+    await send_refused_chain(pool, await restore_without_rotations(pool, tmp_path, "rotate-root-key"))
+    assert (await pool.run_round(2))[0].revision == 2
+
+
+def test_merge_keeps_the_anchors_of_an_earlier_merge():
+    root_keys, anchor_hash = PrivateKeys.generate(), "a" * 64
+    root = build_first_root(root_keys)
+    first = build_first_chain(
+        PoolOrigin(hash_message(root.message), "b" * 64, ()), root, root_keys, KeySetChange({0: None})
+    )
+    restored, adopted, aborted = (
+        build_next_chain(first, root_keys, KeySetChange(anchor_hash=item)) for item in (None, anchor_hash, None)
+    )
+    merged = merge_chains(merge_chains(restored, adopted, root_keys), aborted, root_keys)
+    assert merged.key_set.message.anchor_hashes == (anchor_hash,)

@@ -53,6 +53,7 @@ RECOVERY_ROUTES = WITNESS_ROUTES | {
     "GET /v1/admin/settings": READERS,
     "GET /v1/admin/keys": READERS,
     "GET /v1/admin/nodes": READERS,
+    "GET /v1/admin/nodes/storage": ADMINISTRATORS,  # `replace-node` takes a refusal for a pool that is down.
     "GET /v1/admin/request-hash": ADMINISTRATORS,
     "POST /v1/admin/revocations": ADMINISTRATORS,
     "PUT /v1/admin/settings": ADMINISTRATORS,
@@ -98,7 +99,6 @@ SERVING_ROUTES = {
     "POST /v1/admin/rounds/{round_number}/abort": ADMINISTRATORS,
     "POST /v1/admin/keys/first-root": ADMINISTRATORS,
     "PUT /v1/admin/nodes": ADMINISTRATORS,
-    "GET /v1/admin/nodes/storage": ADMINISTRATORS,
 }
 ROLES = RECOVERY_ROUTES | SERVING_ROUTES
 HEAD_ROUTES = {"GET /v1/head", "GET /v1/revisions", "GET /v1/results"}

@@ -27,6 +27,7 @@ from coframe.protocol.key_changes import (
     build_first_chain,
     build_first_root,
     build_next_chain,
+    is_competing_chain,
     is_forked_chain,
     merge_chains,
 )
@@ -127,7 +128,7 @@ class RootSession:
             revoked_offers=revoked_offers,
             is_recovering=self.status.is_recovering,
             is_previous_unlogged=self.status.is_recovering and not self._has_logged_key_set(),
-            min_number=(self._file.record.chain or self.chain).key_set.message.number + 1,
+            min_number=max(change.min_number, (self._file.record.chain or self.chain).key_set.message.number + 1),
         )
         return await self._send_chain(build_next_chain(self.chain, self.root_keys, change, next_keys), next_keys)
 
@@ -148,6 +149,14 @@ class RootSession:
                 if is_forked_chain(self.chain, other, self.root_keys):
                     await self._send_chain(merge_chains(self.chain, other, self.root_keys))
                     self.status = await fetch_key_status(self._client)
+
+    async def supersede_late_chains(self) -> None:
+        """Sign a key set that the holders of those chains accept. The confirmed log needs nothing from them."""
+        for other in self.status.late_chains:
+            if other.root == self.chain.root and is_competing_chain(self.chain, other):
+                TrustRoot.from_confirmed_chain(self.chain.pool_id, other)
+                await self.apply_change(KeySetChange(min_number=other.key_set.message.number + 1))
+                self.status = await fetch_key_status(self._client)
 
     async def _send_chain(self, chain: TrustChain, next_keys: PrivateKeys | None = None) -> TrustChain:
         _check_chain_limits(chain)
@@ -232,6 +241,7 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
             session.status = await fetch_key_status(client)
         session.confirm_chain(chain)
         await session.merge_member_chains()
+        await session.supersede_late_chains()
         yield session
         await session.sign_checkpoint()
 

@@ -60,7 +60,8 @@ async def update_node_certificates(
     The root key is read only if the key set changes.
     """
     status = await fetch_key_status(client)
-    if status.member_chains:  # A session merges forked ones. Most are ancestors, so a missing root key is no error.
+    # A session resolves forked ones. Most are ancestors, so a missing root key is no error.
+    if status.member_chains or status.late_chains:
         with suppress(CoframeError):
             async with open_root_session(client, root_key_path) as session:
                 status = session.status

@@ -29,6 +29,12 @@ def _find_node_signature(reply: object) -> Signed[Any] | None:
     return next(filter(None, map(_find_node_signature, parts)), None)
 
 
+def _is_signer_unknown(store: TrustStore, signed: Signed[Any]) -> bool:
+    """A restore with an outdated root key file may have signed another key set with the number of the client's."""
+    chain = store.trust_root.chain
+    return chain is not None and signed.signer not in chain.key_set.message.list_known_keys()
+
+
 async def exchange_chains(attempt: Attempt, store: TrustStore, reply: object) -> None:
     """Fetch or send the newer chain. Raises ``UnavailableError`` if it revokes the key that signed ``reply``."""
     if (signed := _find_node_signature(reply)) is None:
@@ -44,7 +50,7 @@ async def exchange_chains(attempt: Attempt, store: TrustStore, reply: object) ->
             raise NodeSignatureError(error) from error
         if node_version > store.trust_root.trust_version:  # Another worker of the node has sent the chain.
             raise UnavailableError(f"the node signed with trust chain {node_version}, but sent an older one")
-    elif node_version < store.trust_root.trust_version:
+    elif node_version < store.trust_root.trust_version or _is_signer_unknown(store, signed):
         with suppress(RefusalError):  # Nodes that were rolled back learn of the later revocations this way.
             await attempt.send_request(Request("PUT", TRUST_PATH, object, store.trust_root.chain))
     if node_version < store.trust_root.trust_version:

@@ -41,9 +41,8 @@ class KeyStatus(Message, frozen=True):
     pending_offers: tuple[KeyOffer, ...]  # Those that no key set has certified or revoked.
     node_count: Count  # That the administrator has last requested.
     is_recovering: bool = False
-    member_chains: tuple[
-        TrustChain, ...
-    ] = ()  # Those that members have sent to a pool that its sites have yet to confirm.
+    member_chains: tuple[TrustChain, ...] = ()  # Sent to a pool that its sites have yet to confirm.
+    late_chains: tuple[TrustChain, ...] = ()  # Sent afterward. See ``is_competing_chain``.
     root_requests: tuple[SignedRequest, ...] = ()  # The roots' requests that no opening has used.
 
     @property
@@ -200,6 +199,15 @@ def is_forked_chain(chain: TrustChain, other: TrustChain, root_keys: PrivateKeys
     return compared.data_keys[-1] not in known.data_key_versions
 
 
+def is_competing_chain(chain: TrustChain, other: TrustChain) -> bool:
+    """Return whether ``other`` is no descendant of ``chain``, although its holder would never accept ``chain``.
+
+    A descendant certifies or revokes each key of ``chain``. Unlike ``is_forked_chain``, this needs no private key.
+    """
+    is_unrelated = not chain.key_set.message.list_certified_keys() <= other.key_set.message.list_known_keys()
+    return is_unrelated and other.trust_version >= chain.trust_version
+
+
 def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) -> TrustChain:
     """Return a successor of both for a recovering pool: it has the nodes of ``chain``, and reads the logs of either."""
     own, other = chain.key_set.message, forked.key_set.message
@@ -208,10 +216,13 @@ def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) 
     versions = own_secrets.data_key_versions | other_secrets.data_key_versions
     forked_keys = {secret: version for secret, version in versions.items() if secret not in data_keys}
     earlier_keys = [key for key in own.recovery_keys if key not in other.revoked_keys]
+    anchors = other.anchor_hashes or ()
     previous = structs.replace(
         other,
         revoked_keys=own.revoked_keys | other.revoked_keys,
         api_authority=own.api_authority,
+        # Replay needs the anchors of an earlier merge. An opening uses only the last one.
+        anchor_hashes=(*(item for item in own.anchor_hashes or () if item not in anchors), *anchors) or UNSET,
         recovery_keys=tuple(dict.fromkeys([*other.recovery_keys, *earlier_keys])),
     )
     change = KeySetChange(

@@ -96,6 +96,13 @@ class KeySet(HashedMessage, frozen=True):
     def get_node_keys(self, node_index: int) -> PublicKeys | None:
         return self.nodes[node_index].keys if node_index < len(self.nodes) else None
 
+    def list_certified_keys(self) -> set[str]:
+        return {node.keys.signing_key for node in self.nodes if node.keys}
+
+    def list_known_keys(self) -> set[str]:
+        """Return the node keys that this key set or one of its ancestors has certified or revoked."""
+        return self.list_certified_keys() | self.revoked_keys.keys()
+
 
 class TrustChain(Message, frozen=True):
     """Public and self-contained: it may be accepted from anyone."""

@@ -9,6 +9,7 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, STAT
 from coframe.node.api.context import ApiContext
 from coframe.node.api.log_routes import may_lack_log
 from coframe.node.http_buffers import build_reply
+from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE, has_confirmed_log
 from coframe.node.state.change_records import CHANGE_PREFIX, decode_changes
 from coframe.node.state.ledger import LOGGED_TRUST_VERSION_KEY
 from coframe.node.state.node_set import fetch_node_set
@@ -33,13 +34,18 @@ async def put_chain(call: Call, member: Member | None) -> None:
     chain, runtime = await call.read_message(TrustChain, MAX_CHAIN_SIZE), call.context.runtime
     was_certified = runtime.keys.is_certified
     is_administrator = member is not None and member.role is Role.ADMINISTRATOR
+    member_chains, log = call.context.member_chains, call.context.ledger.log
+    # Such a chain lacks the data key of the nodes' own entries, which no recovery could then decrypt.
+    if was_certified and member_chains.is_competing(chain) and has_confirmed_log(await log.refresh()):
+        await member_chains.record_chain(chain, call.public_key)
+        raise RefusalError(Reason.CONFLICT, LATE_CHAIN_NOTICE)
     try:
         await runtime.key_store.adopt_chain(chain, is_confirmed=is_administrator)
     except UnconfirmedRootError as error:
         message = "only an administrator can give the pool its first chain, with `coframe pool upgrade` or `reconcile`"
         raise RefusalError(Reason.CONFLICT, message) from error
-    if may_lack_log(call.context.ledger.log.state):
-        await call.context.member_chains.record_chain(chain, call.public_key)
+    if may_lack_log(log.state):
+        await member_chains.record_chain(chain, call.public_key)
     if runtime.keys.trust_root.chain != chain:
         message = (
             f"the pool's chain has the root and key set numbers {runtime.keys.trust_root.trust_version}, and this one "
@@ -68,7 +74,10 @@ async def get_key_status(call: Call, member: Member | None) -> KeyStatus:
     node_set = await fetch_node_set(runtime.metadata)
     status = await runtime.key_store.read_status(len(node_set.target) if node_set else runtime.settings.node_count)
     state = await call.context.ledger.log.refresh()
-    chains = await call.context.member_chains.list_chains() if may_lack_log(state) else ()
+    if may_lack_log(state):
+        status = replace(status, member_chains=await call.context.member_chains.list_chains())
+    else:
+        status = replace(status, late_chains=await call.context.member_chains.list_competing_chains())
     requests: tuple[SignedRequest, ...] = ()
     if member is not None and member.role is Role.ADMINISTRATOR and status.chain is not None:
         with suppress(RefusalError):  # The opening reports a malformed record.
@@ -77,7 +86,7 @@ async def get_key_status(call: Call, member: Member | None) -> KeyStatus:
                 status.chain.list_root_keys(),
             )
             requests = tuple(item.request for item in changes.values() if item.request.public_key in root_keys)
-    return replace(status, is_recovering=not state.is_serving, member_chains=chains, root_requests=requests)
+    return replace(status, is_recovering=not state.is_serving, root_requests=requests)
 
 
 async def request_keys(call: Call, _: Member) -> None:

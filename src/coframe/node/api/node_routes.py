@@ -79,6 +79,6 @@ async def put_target(call: Call, _: Member) -> NodeSet:
 ROUTES = [
     *address_routes.ROUTES,
     Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes, ANY_STATE),
-    Route("GET", NODE_STORAGE_PATH, ADMINISTRATOR_ROLE, get_node_storage),
+    Route("GET", NODE_STORAGE_PATH, ADMINISTRATOR_ROLE, get_node_storage, ANY_STATE),
     Route("PUT", NODES_PATH, ADMINISTRATOR_ROLE, put_target),
 ]

@@ -21,6 +21,7 @@ from coframe.node.health.durability import assess_durability, fetch_failure_limi
 from coframe.node.health.links import fetch_broken_links
 from coframe.node.health.node_health import fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
+from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE
 from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import RoundTimes, fetch_round_times, fetch_routing
@@ -213,6 +214,8 @@ async def read_status(
             "No round opens: the keys require two regions, and the remaining nodes are in one. With the root key, "
             "repeat `coframe pool remove-node`, or run `coframe pool reconcile --allow-one-region`."
         )
+    if await context.member_chains.list_competing_chains():
+        notices.append(LATE_CHAIN_NOTICE)
     stored_results = await list_wrong_results(context.runtime.metadata)
     wrong_results = [result for result in stored_results if result.is_recent(state.round_number)]
     notices += map(_describe_wrong_result, wrong_results)

@@ -39,8 +39,7 @@ def _decode_offers(records: Mapping[str, bytes]) -> tuple[KeyOffer, ...]:
 
 
 def _omit_known_keys(offers: tuple[KeyOffer, ...], chain: TrustChain) -> tuple[KeyOffer, ...]:
-    key_set = chain.key_set.message
-    known_keys = {*key_set.revoked_keys, *(node.keys.signing_key for node in key_set.nodes if node.keys)}
+    known_keys = chain.key_set.message.list_known_keys()
     return tuple(offer for offer in offers if offer.keys.signing_key not in known_keys)
 
 

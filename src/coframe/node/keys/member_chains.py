@@ -1,7 +1,8 @@
 """Collects the members' trust chains after a restore, before a member replaces its chain by the restored nodes'.
 
 An outdated root key file signs a key set beside the one that the members hold. Only they then have the data key that
-encrypts their logs, and the node keys that signed them. The holder of the root key merges the two.
+encrypts their logs, and the node keys that signed them. The holder of the root key merges the two. If
+a member sends its chain only after the sites have confirmed the pool, the root signs a key set with a higher number.
 """
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, LogState
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
+from coframe.protocol.key_changes import is_competing_chain
 from coframe.protocol.pool_log import EpochClaim, LogUpdate
 from coframe.protocol.signatures import MessageT, Signed
 from coframe.protocol.trust import TrustChain, TrustRoot
@@ -17,6 +19,16 @@ from coframe.storage.metadata import MetadataStore
 MEMBER_CHAIN_PREFIX = RECOVERY_PREFIX + "chains/"  # By the key set's hash.
 CHAIN_REQUEST_VERSION = (0, 1)  # A client with any chain sends it. A client without one fetches the node's.
 MAX_SENDER_COUNT = 1 << 15
+LATE_CHAIN_NOTICE = (
+    "A member holds a key set that the restore of this pool lacked, and so refuses the nodes' keys. With the root key "
+    "and the restored credentials, run `coframe pool reconcile`. Then restart any site that has exited."
+)
+
+
+def has_confirmed_log(state: LogState) -> bool:
+    """Return whether the nodes wrote their log's newest entry, and sites or a discontinuity have confirmed the log."""
+    tail = state.tail
+    return tail.epoch is not None and not tail.is_adopted and (tail.epoch.era > 0 or bool(tail.discontinuities))
 
 
 class MemberChains:
@@ -57,3 +69,13 @@ class MemberChains:
     async def list_chains(self) -> tuple[TrustChain, ...]:
         values = (await self._metadata.get_prefix(MEMBER_CHAIN_PREFIX)).values()
         return tuple(decode_message(value, TrustChain) for value in values)
+
+    def is_competing(self, chain: TrustChain) -> bool:
+        own_chain = self._keys.trust_root.chain
+        return own_chain is not None and is_competing_chain(own_chain, chain)
+
+    async def list_competing_chains(self) -> tuple[TrustChain, ...]:
+        chain = self._keys.trust_root.chain
+        if chain is None or not chain.key_set.message.revoked_keys:  # Every restore revokes a key.
+            return ()
+        return tuple(filter(self.is_competing, await self.list_chains()))
