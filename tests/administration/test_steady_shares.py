@@ -129,8 +129,15 @@ def test_replay_matches_from_any_round(pool: BlockingPool, reports: dict[int, Ro
     directory = pool.directory / f"bundle-{first_round}"
     pool.run_command("export", directory, "--first-round", first_round)
     live = pool.call_api(lambda client: replay_pool(client, 1, first_round=first_round))
-    for summary in (live, asyncio.run(replay_bundle(directory, 1))):
-        assert (summary.head_hash, summary.unchecked) == (hash_message(reports[6].revision), ())
+    stored = asyncio.run(replay_bundle(directory, 1))
+    assert live.head_hash == stored.head_hash == hash_message(reports[6].revision)
+    assert live.unchecked == ()
+    # A bundle has no earlier round, which would link its first members to the root's signature.
+    omission = (
+        f"that administrators signed the members and settings from round {first_round} until their next verified "
+        "change, since the round before it is not in the replay"
+    )
+    assert stored.unchecked == (() if first_round == 1 else (omission,))
 
 
 def test_site_replays_its_own_verdicts(pool: BlockingPool, reports: dict[int, RoundReport]) -> None:
