@@ -194,12 +194,12 @@ def snapshots(pool: BlockingPool) -> dict[str, Snapshot]:
     pool.run_command("revoke", OBSERVER)
     run_round("y-absent", OBSERVER)
     pool.run_command("reinstate", OBSERVER)
-    return snapshots | {"version 5": take_snapshot(pool, reports)}
+    return snapshots | {"version 6": take_snapshot(pool, reports)}
 
 
 def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
-    _, second, third, fourth = reports = snapshots["version 5"].reports
-    assert [report.version for report in reports] == [2, 2, 5, 5]
+    _, second, third, fourth = reports = snapshots["version 6"].reports
+    assert [report.version for report in reports] == [2, 2, 6, 6]
     assert set(COPIERS) <= second.record.history.penalties.keys() and set(COPIERS) <= third.penalties.keys()
     assert "b-forger" in fourth.standings
     assert OBSERVER not in {submission.participant for submission in fourth.submissions}
@@ -208,7 +208,7 @@ def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
         assert reputations["a-copier"] < reputations[OBSERVER]
 
 
-@pytest.mark.parametrize("stage", ["version 2", "upgraded", "version 5"])
+@pytest.mark.parametrize("stage", ["version 2", "upgraded", "version 6"])
 def test_no_reply_names_another_site(snapshots: dict[str, Snapshot], stage: str) -> None:
     snapshot = snapshots[stage]
     assert snapshot.find_leaks() == set()
@@ -219,7 +219,7 @@ def test_no_reply_names_another_site(snapshots: dict[str, Snapshot], stage: str)
 
 
 def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Snapshot]) -> None:
-    snapshot = snapshots["version 5"]
+    snapshot = snapshots["version 6"]
     assert not [request for request, body in snapshot.replies.items() if b"total_weight" in body]
     assert b'"weight"' not in b"".join(body for request, body in snapshot.replies.items() if "/rounds/4/" in request)
     third, fourth = (
@@ -232,7 +232,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     assert {token for token in third & fourth if token not in public} == set()
 
 
-@pytest.mark.parametrize("stage", ["version 2", "version 5"])
+@pytest.mark.parametrize("stage", ["version 2", "version 6"])
 def test_no_reply_has_an_error_report(pool: BlockingPool, snapshots: dict[str, Snapshot], stage: str) -> None:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
@@ -244,7 +244,7 @@ def test_no_reply_has_an_error_report(pool: BlockingPool, snapshots: dict[str, S
 
 def test_refusal_does_not_tell_whether_a_roster_exists(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, []
-    roster = snapshots["version 5"].reports[0].record.roster
+    roster = snapshots["version 6"].reports[0].record.roster
     for digest in (roster.digest, "0" * 64):
         target = format_blob_target(BlobRef(roster.kind, 0, digest, roster.size))
         header = build_authorization(credentials.key, RequestClaim(credentials.identity.pool_id, "GET", target, None))
@@ -255,7 +255,7 @@ def test_refusal_does_not_tell_whether_a_roster_exists(pool: BlockingPool, snaps
 
 def test_roster_index_is_not_the_rank_of_the_name(pool: BlockingPool, snapshots: dict[str, Snapshot]) -> None:
     ranks, indices = [], []
-    for report in snapshots["version 5"].reports[::2]:
+    for report in snapshots["version 6"].reports[::2]:
         roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
         for rank, name in enumerate(sorted(roster.public_keys.keys() - {"y-absent"})):
             entry = pool.run_coroutine(pool.sites[name].pool.get_roster_entry(report.record.round_number))
@@ -268,6 +268,6 @@ def test_roster_index_is_not_the_rank_of_the_name(pool: BlockingPool, snapshots:
 def test_site_replays_both_versions_from_its_extracts(
     pool: BlockingPool, snapshots: dict[str, Snapshot], name: str
 ) -> None:
-    head_hash = hash_message(snapshots["version 5"].reports[-1].revision)
+    head_hash = hash_message(snapshots["version 6"].reports[-1].revision)
     for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):
         assert f"Head hash: {head_hash}" in invoke_command("replay", "--credentials", directory, "--threads=1")
