@@ -7,8 +7,8 @@
 **Cause.** The trial's `reconcile` left a later key set in the file. Every command takes such a chain for an interrupted command's, and sends it.
 
 **Fix.** A serving pool gets no stored chain that certifies a key which none of its nodes has or offers. The command continues the pool's own key set, with a number above the trial's. Refusing was no option, since the file can be the only copy.
-A trial that rotates the root in the shared file still destroys production's root key. The next command then refuses, and changes nothing.
+A trial that rotated the root in the shared file still destroyed production's root key. A trial resumes with a discontinuity, so a pool that has one now copies the file first. Production's next command refuses, and names the copy.
 
-**Test.** `tests/administration/test_outdated_root_key.py::test_rotation_ignores_the_key_set_of_a_trial_restore`
+**Test.** `tests/administration/test_outdated_root_key.py::test_rotation_ignores_the_key_set_of_a_trial_restore`, and `test_root_rotation_of_a_trial_restore_keeps_the_original_root_key`
 
-**Cost.** Key set numbers can have gaps.
+**Cost.** Key set numbers can have gaps. After a real discontinuity, the operator deletes the copy of each replaced root key.

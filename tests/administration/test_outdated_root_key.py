@@ -182,3 +182,18 @@ def test_merge_keeps_the_anchors_of_an_earlier_merge():
     )
     merged = merge_chains(merge_chains(restored, adopted, root_keys), aborted, root_keys)
     assert merged.key_set.message.anchor_hashes == (anchor_hash,)
+
+
+async def test_root_rotation_of_a_trial_restore_keeps_the_original_root_key(pool, tmp_path):
+    await pool.run_round(1)
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    shared_path = pool.root_key_path
+    original_chain = RootKeyFile(shared_path).record.chain
+    await restore_offline_copy(pool, tmp_path, "--root-key", shared_path)
+    await pool.run_command("reconcile", "--root-key", shared_path, "--wait-s", 0, "--abandon-sites")
+    await pool.run_command("rotate-root-key", "--root-key", shared_path)
+    with pytest.raises(CoframeError, match=r"use .*root-key\.root-1\.json"):
+        RootKeyFile(shared_path).find_keys(original_chain)
+    copy_path = shared_path.with_name("root-key.root-1.json")
+    assert RootKeyFile(copy_path).find_keys(original_chain).public_keys in original_chain.root.keys
+    assert copy_path.stat().st_mode == shared_path.stat().st_mode

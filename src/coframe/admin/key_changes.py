@@ -44,6 +44,7 @@ from coframe.protocol.trust import (
     TrustChain,
     TrustRoot,
 )
+from coframe.replay.pool_history import fetch_discontinuities
 
 OFFER_TIMEOUT_S = 15.0
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -166,6 +167,9 @@ class RootSession:
         self.confirm_chain(chain)
         return chain
 
+    def save_root_copy(self) -> None:
+        self._file.save_copy(self.chain.root.number)
+
     def confirm_chain(self, chain: TrustChain) -> None:
         """Record that the pool has ``chain``, and delete any other root key."""
         self.chain, self.root_keys = chain, self._file.find_keys(chain)
@@ -285,6 +289,8 @@ async def rotate_root_key(client: PoolClient, root_key_path: Path) -> TrustChain
         ]
         for request in requests:  # One node has reported them.
             request.verify(key_set.pool)
+        if await fetch_discontinuities(client):  # A trial restore has one, and may share the original pool's file.
+            session.save_root_copy()
         change = KeySetChange(root_request_signatures=tuple(request.signature for request in requests))
         return await session.apply_change(change, rotates_root=True)
 

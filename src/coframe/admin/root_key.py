@@ -47,6 +47,9 @@ class RootKeyFile:
             write_record(self.path.resolve(), record)  # A link may point to removable storage.
             self.record = record
 
+    def save_copy(self, root_number: int) -> None:
+        write_record(get_root_copy_path(self.path, root_number), self.record)
+
     def get_first_keys(self) -> PrivateKeys:
         return PrivateKeys(self.record.seeds[0])
 
@@ -55,14 +58,21 @@ class RootKeyFile:
         for keys in map(PrivateKeys, self.record.seeds):
             if keys.public_keys in chain.root.keys:
                 return keys
+        copy_path = get_root_copy_path(self.path, chain.root.number)
+        source = copy_path if copy_path.exists() else "the file that the last `coframe pool rotate-root-key` wrote"
         raise CoframeError(
             f"{self.path} lacks the key of root {chain.root.number} of pool {chain.pool_id[:16]}, whose fingerprint is "
-            f"{hash_message(chain.root)}; use the file that the last `coframe pool rotate-root-key` wrote"
+            f"{hash_message(chain.root)}; use {source}"
         )
 
 
 def get_root_key_path(credentials_directory: Path) -> Path:
     return credentials_directory / ROOT_KEY_FILE_NAME
+
+
+def get_root_copy_path(path: Path, root_number: int) -> Path:
+    """Return where a pool that may be a trial restore keeps the key of a root that it has replaced in ``path``."""
+    return path.resolve().with_suffix(f".root-{root_number}.json")
 
 
 def check_regions(regions: Sequence[str], node_count: int) -> None:

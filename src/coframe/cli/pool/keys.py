@@ -8,9 +8,10 @@ import click
 
 from coframe.admin import key_changes, key_rotation
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
-from coframe.admin.root_key import get_root_key_path
+from coframe.admin.root_key import get_root_copy_path, get_root_key_path
 from coframe.cli.client import run_with_client, run_with_log
 from coframe.cli.output import print_json, print_table
+from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.trust import TrustChain
@@ -78,6 +79,8 @@ def rotate_root_key(credentials: Path, root_key_path: Path | None, as_json: bool
     _change_keys(key_changes.rotate_root_key, credentials, root_key_path, as_json)
     path = root_key_path or get_root_key_path(credentials)
     click.echo(f"{path} has the only copy of the new root key. Replace your offline copies with it.", err=True)
+    if (copy_path := get_root_copy_path(path, load_credentials(credentials).trust_root.trust_version[0] - 1)).exists():
+        click.echo(f"{copy_path} has the previous one. Delete it, unless this pool is a trial restore.", err=True)
 
 
 def rotate_data_key(credentials: Path, root_key_path: Path | None, as_json: bool) -> None:
