@@ -8,7 +8,7 @@ from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.releases import RELEASE
 from tests.release.previous_release import run_with_release_tests
-from tests.release.stored_pool import run_old_site
+from tests.release.stored_pool import run_old_node, run_old_site
 from tests.support.definitions import OPEN_GATES
 from tests.support.pool import set_last_round
 
@@ -69,3 +69,12 @@ async def test_upgrade_needs_no_force_once_the_sites_run_this_release(pool):
         assert RELEASE in await pool.run_command("members")
         assert f"The next round has format version {FORMAT_VERSION}" in await pool.run_command("upgrade")
         assert (await pool.publish_round(4)).version == FORMAT_VERSION
+
+
+@pytest.mark.parametrize("pool", ["v5"], indirect=True)
+async def test_upgrade_is_refused_while_a_node_runs_0_5_0(pool):
+    async with run_old_node(pool.directory, pool.release):
+        await run_old_site(pool.directory, pool.release)
+        for options in (["--dry-run"], ["--force"]):
+            with pytest.raises(CoframeError, match=r"^node 0 runs release 0\.5\.0, .* First stop all nodes"):
+                await pool.run_command("upgrade", *options)

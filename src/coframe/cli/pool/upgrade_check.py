@@ -6,11 +6,14 @@ from msgspec import Struct
 
 from coframe.client.transport import PoolClient
 from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
+from coframe.protocol.releases import RELEASE, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.pool_history import is_round_lost
 
+FORMAT_RELEASE = "0.6.0"  # The first that has FORMAT_VERSION.
 RECENT_ROUND_COUNT = 96  # A day of the default schedule.
 
 
@@ -36,8 +39,14 @@ class OutdatedPrograms(Struct, frozen=True):
 
 
 async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
-    """A node of an unsupported release does not answer the others."""
+    """A node of another release does not answer the others. Raises ``CoframeError`` if an earlier one serves."""
     status = await client.request("GET", STATUS_PATH, PoolStatus)
+    for node in status.nodes:
+        if node.release is not None and get_release_order(node.release) < get_release_order(FORMAT_RELEASE):
+            raise CoframeError(
+                f"node {node.index} runs release {node.release}, which has no format version {FORMAT_VERSION}. "
+                f"First stop all nodes, and start them with release {RELEASE}"
+            )
     nodes: dict[int, str | None] = {node.index: node.release for node in status.nodes if node.release is None}
     sites = {
         member.name: member.release
