@@ -1,4 +1,4 @@
-"""The review of format version 6, mostly on made-up sketches."""
+"""The review of format versions 5 and 6, mostly on made-up sketches."""
 
 import numpy as np
 import pytest
@@ -9,7 +9,8 @@ from coframe.aggregation import review as review_module
 from coframe.aggregation.gates import compute_increase_margins, compute_tolerant_gain
 from coframe.aggregation.review import MIN_WEIGHTED_COUNT, _rate_agreements, _rate_group_overshoot, _rate_group_progress
 from coframe.aggregation.sketches import SKETCH_RMS
-from coframe.formats.version6 import VERSION_6_COMBINING as RULES
+from coframe.formats.version5 import VERSION_5_COMBINING
+from coframe.formats.version6 import VERSION_6_COMBINING
 from coframe.protocol.gate_config import (
     EFFECT_SKETCH_LENGTH,
     FULL_WEIGHT,
@@ -32,6 +33,13 @@ from tests.known_issues.preconditions import check_precondition
 LIMITS = GateConfig(clip_norm=1000, review=ReviewPolicy())
 EFFECT = 400
 HONEST, HOSTILE = ([f"{name}-{index:02}" for index in range(count)] for name, count in (("honest", 14), ("hostile", 6)))
+RULES = VERSION_6_COMBINING
+
+
+@pytest.fixture(autouse=True, params=[VERSION_5_COMBINING, VERSION_6_COMBINING], ids=["version 5", "version 6"])
+def select_rules(request, monkeypatch):
+    """The nodes open rounds of both versions."""
+    monkeypatch.setitem(globals(), "RULES", request.param)
 
 
 def draw_direction(label, length=SKETCH_LENGTH):
@@ -137,6 +145,7 @@ def test_low_agreement_earns_no_penalty_once_the_honest_deltas_no_longer_agree()
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("select_rules", [VERSION_6_COMBINING], indirect=True, ids=["version 6"])
 def test_ten_honest_sites_keep_their_reputation_as_the_pool_converges():
     federation, sites = Federation(create_definition(5), 1, 1), [create_site(seed) for seed in range(10)]
     verdicts = [verdict for _ in range(10) for verdict in federation.run_round(sites).verdicts]
