@@ -22,11 +22,13 @@ from coframe.node.recovery.entry_content import SIGNED_CHANGE_BLOCK_SIZE
 from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
 from coframe.node.recovery.status import describe_recovery
 from coframe.node.settings import NodeOptions, read_node_set, read_settings_file, save_settings
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.replay.verification import replay_pool
+from coframe.site.contributor import Contributor
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.work_directory import UNCONVERTED_WEIGHTS_FILE_NAME
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME
 from coframe.storage.blobs.archive import format_round_prefix
 from coframe.storage.blobs.options import StorageOptions
 from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster, run_command
@@ -59,6 +61,27 @@ async def test_restore_during_the_first_grown_round_keeps_the_heads_weights(pool
             await pool.run_round(3)
             await pool.run_round(4)
             assert not (site.store.work_directory / UNCONVERTED_WEIGHTS_FILE_NAME).exists()
+
+
+async def test_site_keeps_a_best_revision_that_was_the_head_at_a_growth(pool_path):
+    class ObjectingContributor(Contributor):
+        def build_contribution(self, job):
+            return dataclasses.replace(super().build_contribution(job), approves_base="worse_than_lowest")
+
+    async with PoolFixture(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path):
+        await pool.enroll_sites("a", contributor_type=ObjectingContributor)
+        site = pool.sites["a"]
+        site.options = dataclasses.replace(site.options, disclosure_limits=DisclosurePolicy(allow_any_network=True))
+        await open_next_round(pool, 1)
+        await site.wait_for_round()  # It downloads the head, and has not yet trained on it.
+        await run_command(pool_path, "abort")
+        await run_command(pool_path, "grow-model", f"--set=model.hidden_width={MODEL.hidden_width + 64}", "--force")
+        await pool.run_round(2)
+        await pool.run_round(3)
+        record = (await pool.administrator.get_round()).record.message
+        assert (record.base_revision, record.best_revision) == (1, 0)
+        copy = (site.store.work_directory / BEST_WEIGHTS_FILE_NAME).read_bytes()
+        assert hash_bytes(copy) == (await pool.administrator.list_revisions())[0].message.weights.digest
 
 
 async def test_rounds_open_after_a_discontinuity_that_abandons_logged_revisions(pool_path):

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX
@@ -62,17 +63,26 @@ async def test_only_this_pools_report_of_a_lost_round_names_submissions(monkeypa
     assert await catalog.list_lost_submissions(1, {"own", "other"}) == expected
 
 
-async def test_best_revision_from_before_a_pending_revert_is_in_use():
-    """Retention would otherwise delete the weights that the round after a cancellation needs."""
+async def list_blobs_in_use(record, revert_to=None):
     metadata = AsyncMock(get=AsyncMock(return_value=None), get_prefix=AsyncMock(return_value={}))
     blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(archive_url="", retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
-    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=5)))
-    catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, RECORD_4)
+    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=revert_to)))
+    catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, record)
     catalog._records = Mock(get_revision=AsyncMock(side_effect=lambda _, number: Mock(weights=f"weights {number}")))
     catalog._list_config_blobs = AsyncMock(return_value=[])
     catalog._references._read_references = read_no_references
-    assert {"weights 5", "weights 8"} <= (await catalog.get_progress()).blobs_in_use
+    return (await catalog.get_progress()).blobs_in_use
+
+
+async def test_best_revision_from_before_a_pending_revert_is_in_use():
+    """Retention would otherwise delete the weights that the round after a cancellation needs."""
+    assert {"weights 5", "weights 8"} <= await list_blobs_in_use(RECORD_4, revert_to=5)
+
+
+async def test_best_revisions_own_weights_are_in_use_beside_their_widening():
+    """Each opening widens them again, and a recovery waits for them."""
+    assert "weights 3" in await list_blobs_in_use(replace(RECORD_4, best_revision=3))
 
 
 @pytest.mark.parametrize(

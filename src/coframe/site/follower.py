@@ -1,6 +1,7 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
+import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -267,10 +268,13 @@ class PoolFollower:
             if entry is None or not is_weights_replica(entry) or not has_space:
                 self._best_weights_digest = None
                 path.unlink(missing_ok=True)
-            elif record.best_weights.round_number == record.round_number:
-                pass  # They are converted, and of no revision.
-            elif not (record.is_revert and path.exists()):  # A cancellation would return to the earlier best revision.
+            elif record.is_revert and path.exists():
+                pass  # A cancellation would return to the earlier best revision.
+            elif record.best_weights.round_number != record.round_number:
                 await self._copy_best_weights(record.best_weights, path)
+            elif record.best_revision == record.parent_revision:  # The record has only a widening of its weights.
+                self._best_weights_digest = None
+                await asyncio.to_thread(shutil.copy, path.with_name(UNCONVERTED_WEIGHTS_FILE_NAME), path)
 
     async def _keep_revert_target(self, revision: Revision) -> None:
         """Replace the copy of the best weights if ``revision`` completes a revert, while the site holds its target."""

@@ -7,8 +7,6 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from msgspec import UNSET
-
 from coframe.concurrency.retries import run_periodically
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import PROBE_INTERVAL_S
@@ -116,11 +114,12 @@ class LedgerCatalog:
         state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
         blobs_in_use = {state.head.weights, state.head.update, *await self._list_config_blobs(settings.config)}
         blobs_in_use.update(supplied_weights)
-        if state.record is not None:
-            blobs_in_use |= {state.record.base_weights, state.record.best_weights}
-        # A cancelled revert returns to the earlier best revision.
-        before_revert = UNSET if state.record is None else state.record.before_revert
-        for number in (settings.revert_to, None if before_revert is UNSET else before_revert.best_revision):
+        revision_numbers = [settings.revert_to]
+        if (record := state.record) is not None:
+            blobs_in_use |= {record.base_weights, record.best_weights}
+            # After a growth, the record has only a widening. A cancelled revert returns to the earlier best revision.
+            revision_numbers += {record.best_revision, record.get_best_after_skip()}
+        for number in revision_numbers:
             if number is not None and number <= state.head.number:
                 blobs_in_use.add((await self._records.get_revision(state, number)).weights)
         retention_round_count = await self._exchange_retention(state.ended_round_number)
