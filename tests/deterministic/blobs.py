@@ -10,6 +10,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.blobs import StorageOptions
 from coframe.storage.blobs.fetching import AbsentFromMajorityError
 from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.ingest import READ_INTERVAL_S, BodyReader
@@ -40,7 +41,10 @@ class SimulatedBlobStore:
             ping_majority=self._ping_majority,
             reaches_majority=lambda: len(self._world.list_connected_nodes(node_index)) >= self._world.majority,
             health=health,
+            node_index=node_index,
+            node_count=len(self._world.nodes),
         )
+        self.archive, self.options = None, StorageOptions()
 
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         verify_blob(blob, data)

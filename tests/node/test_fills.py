@@ -57,7 +57,11 @@ class Region:
         self.table = SlotTable(None, context.record.round_number, SITE_COUNT, lambda: None, lambda _: None)
         checkers = SimpleNamespace(regions={"a": node_indices}, get_region=lambda _: "a", region_count=region_count)
         roster = Roster(dict.fromkeys(self.sites, "0" * 64))
-        self.nodes = [FillSum(context, self, roster, index, checkers, MemoryBudget(1 << 30)) for index in node_indices]
+        self.describe_wrong_archive = AsyncMock(return_value=None)
+        self.nodes = [
+            FillSum(context, self, roster, index, checkers, MemoryBudget(1 << 30), self.describe_wrong_archive)
+            for index in node_indices
+        ]
 
     async def get(self, blob):
         if blob.kind is BlobKind.SUBMISSION:
@@ -201,6 +205,18 @@ async def test_site_whose_reference_is_only_unreadable_is_not_omitted(federation
     region = Region(federation, (0,))
     region.contents[region.context.record.get_history().shares.sites[region.sites[-1]].payload] = error
     assert await region.nodes[0].find_lost_sites(select_accepted_sites(region, SITE_COUNT - 1)) == []
+
+
+async def test_reference_that_a_wrong_archive_lacks_is_not_omitted(federation):
+    region = Region(federation, (0,))
+    payload = region.context.record.get_history().shares.sites[region.sites[-1]].payload
+    region.contents[payload] = RefusalError(Reason.NOT_FOUND, "no node has the blob")
+    accepted = select_accepted_sites(region, SITE_COUNT - 1)
+    region.describe_wrong_archive.return_value = "the archive lacks the pool's marker"
+    assert await region.nodes[0].find_lost_sites(accepted) == []
+    assert region.nodes[0].has_unreadable_blob
+    region.describe_wrong_archive.return_value = None
+    assert await region.nodes[0].find_lost_sites(accepted) == region.sites[-1:]
 
 
 async def test_each_timeout_of_a_reference_doubles_its_next_timeout(federation, monkeypatch):

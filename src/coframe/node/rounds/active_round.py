@@ -38,6 +38,7 @@ from coframe.node.rounds.sum_transfer import ChecksumRequest, ExportRequest, Sum
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import count_node_cores
+from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
@@ -87,6 +88,7 @@ class RoundFollower:
     ) -> None:
         self._blobs = runtime.blobs
         self._keys = runtime.keys
+        self._archive_markers = ArchiveMarkers(runtime.metadata, ledger.log, runtime.blobs, runtime.identity.pool_id)
         self._control = control
         self._ledger = ledger
         self._view = view
@@ -244,7 +246,8 @@ class RoundFollower:
         table.listeners.append(record_slot)
         cross_check = CrossCheck(self._keys, self._control, self._peers, self.checkers, table)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads, self._is_cross_checked)
-        fills = FillSum(context, self._blobs, roster, self._peers.node_index, self.checkers, self.memory)
+        node_index, describe_wrong_archive = self._peers.node_index, self._archive_markers.describe_wrong_archive
+        fills = FillSum(context, self._blobs, roster, node_index, self.checkers, self.memory, describe_wrong_archive)
         transfer = SumTransfer(self._keys, self._control, self._peers, self.checkers, table, accumulator)
         return ActiveRound(
             record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills, transfer

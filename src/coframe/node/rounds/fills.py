@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple
@@ -65,8 +65,9 @@ class FillSum:
         node_index: int,
         checkers: CheckerSelection,
         memory: MemoryBudget,
+        describe_wrong_archive: Callable[[], Awaitable[str | None]],
     ) -> None:
-        self._memory = memory
+        self._memory, self._describe_wrong_archive = memory, describe_wrong_archive
         self._context, self._blobs, self._node_index, self._checkers = context, blobs, node_index, checkers
         self._shares = context.record.get_history().shares
         self._removed_sites = self._shares.list_removed_sites(roster) if self._shares else []
@@ -189,7 +190,10 @@ class FillSum:
             async with asyncio.timeout(
                 (FAILOVER_S + blob.size / MIN_READ_BYTES_PER_S) * 2 ** self._timeout_counts[blob]
             ):
-                return await find_blob(self._blobs, blob)
+                content = await find_blob(self._blobs, blob)
+                if content is None and (conflict := await self._describe_wrong_archive()):
+                    raise UnavailableError(f"no node has it, but another archive may: {conflict}")
+                return content
         except (CoframeError, OSError) as error:
             self._timeout_counts[blob] += isinstance(error, TimeoutError)
             message = f"the {blob.kind} blob {blob.digest} of a reference delta cannot be read: {error!r}"
