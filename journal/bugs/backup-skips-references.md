@@ -6,8 +6,7 @@
 
 **Cause.** After one timeout, it took every submission of an expired round for deleted.
 
-**Fix.** It reads the oldest retained report first, and downloads its references. It requests no other submission of an expired round, so no timeout decides
-anything.
+**Fix.** It reads the oldest retained report first, and downloads its references. It requests no other submission of a round that the current retention lets expire.
 
 **Test.** `tests/administration/test_steady_shares.py::test_backup_requests_of_the_expired_rounds_only_the_references`
 

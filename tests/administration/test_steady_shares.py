@@ -187,16 +187,22 @@ def test_restore_places_the_references_of_the_retained_rounds(pool: BlockingPool
     }
 
 
-def test_backup_requests_of_the_expired_rounds_only_the_references(pool: BlockingPool, reports, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("retention_round_count", "first_round"), [(2, 5), (4, 3), (0, 1)])
+def test_backup_requests_of_the_expired_rounds_only_the_references(
+    pool: BlockingPool, reports, tmp_path: Path, retention_round_count: int, first_round: int
+) -> None:
+    """A retention of 2 has applied. The pool has every round, as after a restore with a longer one."""
+
     async def save_blobs(client) -> None:
-        manifest = replace(await _fetch_manifest(client, tmp_path, True), expired_round=4)
+        manifest = await _fetch_manifest(client, tmp_path, True)
+        manifest = replace(manifest, expired_round=4, retention_round_count=retention_round_count)
         await _save_blobs(client, Backup(tmp_path, manifest), None)
 
     pool.call_api(save_blobs)
-    expired_blobs = [blob for number in range(1, 5) for blob in reports[number].list_submitted_blobs()]
-    assert [blob for blob in expired_blobs if get_blob_path(tmp_path, blob).exists()] == reports[5].list_fill_blobs()[
-        :1
-    ]
+    blobs = {blob for report in reports.values() for blob in report.list_submitted_blobs()}
+    expected = {blob for blob in blobs if blob.round_number >= first_round}
+    expected |= blobs & set(reports[first_round].list_fill_blobs())
+    assert {blob for blob in blobs if get_blob_path(tmp_path, blob).exists()} == expected
 
 
 def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:

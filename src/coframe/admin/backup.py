@@ -230,6 +230,7 @@ class _BlobCopier:
     def __init__(self, client: PoolClient, directory: Path, has_submissions: bool) -> None:
         self._client, self._directory, self._has_submissions = client, directory, has_submissions
         self.window = RetentionWindow()  # The pool is not asked for what this does not need.
+        self.undeleted = RetentionWindow()  # An earlier, shorter retention may have deleted what this does not need.
         self._has_timed_out = False
         self._verified_blobs: set[BlobRef] = set()  # Without submissions, which only one report names.
         self._remaining_scrub_bytes = SCRUB_BYTES
@@ -251,14 +252,17 @@ class _BlobCopier:
         if blob.kind is not BlobKind.SUBMISSION:
             self._verified_blobs.add(blob)
 
+    async def _is_blob_deleted(self, blob: BlobRef) -> bool:
+        return not self.undeleted.is_needed(blob) or await is_absent_from_majority(self._client, blob)
+
     async def _fetch_blob(self, blob: BlobRef, path: Path) -> bool:
         """While a node is down, the download of each deleted blob would take the retry timeout, so only one does."""
-        if self._has_timed_out and await is_absent_from_majority(self._client, blob):
+        if self._has_timed_out and await self._is_blob_deleted(blob):
             return False
         try:
             await self._client.download_file(blob, path, is_durable=True)
         except UnavailableError:
-            if not await is_absent_from_majority(self._client, blob):
+            if not await self._is_blob_deleted(blob):
                 raise
             self._has_timed_out = True
             return False
@@ -360,17 +364,24 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     manifest, history = backup.manifest, backup.manifest.history
     saved_count = _count_saved_rounds(backup.directory, history, manifest.has_submissions)
     copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
-    if expired_round := manifest.expired_round or 0:
-        await copier.save_required_blobs([item.message.report for item in history.results[expired_round:][:1]])
-        copier.window = backup.read_retention_window(expired_round)
-        await copier.save_blobs(copier.window.references)
+
+    async def fetch_window(expired_round: int) -> RetentionWindow:
+        if expired_round:
+            await copier.save_required_blobs([item.message.report for item in history.results[expired_round:][:1]])
+        return backup.read_retention_window(expired_round)
+
+    # After a restore with a longer retention, the pool has rounds up to ``manifest.expired_round`` again.
+    deleted_round, retention_count = manifest.expired_round or 0, manifest.retention_round_count or len(history.results)
+    copier.window = await fetch_window(min(deleted_round, max(0, len(history.results) - retention_count)))
+    copier.undeleted = await fetch_window(deleted_round)
+    await copier.save_blobs(references := copier.window.references | copier.undeleted.references)
     await copier.save_required_blobs(_list_configs(history, manifest.settings))
     configs = _list_revision_configs(history)
     # The new rounds come first, because retention may delete them. The random order spreads the scrub over all rounds.
     results = [*history.results[saved_count:], *random.sample(history.results[:saved_count], saved_count)]
     revisions = (signed.message for signed in history.revisions)
     rebuilt_revisions = [item for item in revisions if backup.list_weight_sources(item) != [item.weights]]
-    omitted_blobs = {revision.weights for revision in rebuilt_revisions} | copier.window.references
+    omitted_blobs = {revision.weights for revision in rebuilt_revisions} | references
     for index, result in enumerate(results):
         await copier.save_required_blobs([result.message.report])
         report = decode_message(backup.read_blob(result.message.report), RoundReport)
