@@ -45,8 +45,8 @@ A reissue from before 0.6.0 has no record, so disks from before *that* reissue c
 | Wait for enough of the enrolled sites to meet any possible set | The smallest set is a quorum, so this is still 267 of 400, and it depends on settings and organizations. |
 | **Wait for every enrolled site and administrator** | Only an administrator enrolls, and its log has each command. A restore already did this, with a record of its own, which is now deleted. |
 
-An invited site cannot join a recovering pool, so waiting for it would be a deadlock. Its attempt to join counts as its answer. A revocation during the recovery does not excuse a site, since it may hold the later log.
-One gap remains: a command that commits an enrollment and dies before it stores the entry, and whose site runs all the same.
+An invited site cannot join a recovering pool, so waiting for it would be a deadlock. Its attempt to join counts as its answer, [unless it holds a later log](bugs/repeated-join-forks-chain.md). A revocation during the recovery excuses no member, since it may hold the later log.
+One gap remains: [an enrollment that the administrator's log lacks](bugs/enrollment-missing-from-log.md).
 
 ## Disks from before a discontinuity
 

@@ -182,6 +182,10 @@ def test_promise_counts_only_for_the_enrollment_of_its_key(enrollment, key, is_c
         (Member("b", public_key=B, is_revoked=True), [A], None),
         (Member("held", public_key=B, is_revoked=True), [A], ("held",)),
         (Member("b", Role.ADMINISTRATOR, B), [A], ("b",)),
+        (Member("b", Role.ADMINISTRATOR, B, is_revoked=True), [A], None),
+        (Member("held", Role.ADMINISTRATOR, B, is_revoked=True), [A], ("held",)),
+        (Member("held", Role.ADMINISTRATOR, B, is_revoked=True), [A, B], None),
+        (Member("held", Role.ADMINISTRATOR, B, is_revoked=True), [B], ("a",)),
         (Member("b", Role.AUDITOR, B), [A], None),
     ],
 )

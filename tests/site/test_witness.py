@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import os
 
 import pytest
 
+from coframe.admin.administrator_log import create_witness
 from coframe.client import log_file
 from coframe.client.credentials import Credentials, save_credentials
 from coframe.client.log_file import LogFile
@@ -53,6 +55,17 @@ async def test_log_is_durable_before_it_is_acknowledged(pool, create_site, tmp_p
             patch.undo()
             await wait_for_acknowledgment(pool.log)
             assert LogFile(tmp_path, Role.SITE).read_log().entries == tuple(pool.log.entries)
+
+
+async def test_administrator_reports_the_log_of_a_read_only_directory(pool, credentials, tmp_path, monkeypatch):
+    async with PoolClient(credentials) as client:
+        await store_log(client, tmp_path, Role.ADMINISTRATOR)
+        expected = LogFile(tmp_path, Role.ADMINISTRATOR).read_log().head
+        monkeypatch.setattr(os, "access", lambda *_: False)  # Permissions do not bind root.
+        pool.log.reports.clear()
+        async with create_witness(client, tmp_path):
+            await wait_until(lambda: pool.log.reports)
+    assert expected is not None and pool.log.reports[0].head == expected
 
 
 async def test_witness_continues_with_a_rotated_key(pool, create_site, credentials, tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ Whatever the other site and the new holder have made final before that must stay
 The previous daemon returns only after the rollback, so it has stored nothing. With ``--control`` it never returns.
 """
 
+import asyncio
 import os
 import shutil
 import signal
@@ -24,6 +25,11 @@ from witness_harness import (
     start_command,
 )
 
+from coframe.client.credentials import load_credentials
+from coframe.client.transport import PoolClient
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.rounds import Revision
+
 OBSERVATION_S = 75  # A daemon retries a refused key every 60 s at most.
 
 
@@ -35,6 +41,20 @@ def stop_processes(*processes: subprocess.Popen[bytes]) -> None:
 
 def is_serving() -> bool:
     return run_command("pool", "reconcile", "--wait-s", 0, check=False).returncode == 0
+
+
+async def list_revisions() -> list[Revision]:
+    async with PoolClient(load_credentials(Path("pool/admin"))) as client:
+        return [signed.message for signed in await client.list_revisions()]
+
+
+async def is_key_refused(directory: str) -> bool:
+    async with PoolClient(load_credentials(Path(directory))) as client:
+        try:
+            await client.get_member()
+        except RefusalError as error:
+            return error.reason is Reason.UNAUTHENTICATED
+    return False
 
 
 def detect_bug(stack: ExitStack, is_control: bool) -> bool:
@@ -61,9 +81,10 @@ def detect_bug(stack: ExitStack, is_control: bool) -> bool:
     stop_processes(*sites[1:])
     join_site("c", "c-new", "--reissue")
     sites, known_head = [sites[0], *start_sites("c-new")], read_head_number()
-    poll_until(lambda: read_head_number() > known_head + 1, OBSERVATION_S)
+    is_reissue_final = poll_until(lambda: read_head_number() > known_head + 1, OBSERVATION_S)
     stop_processes(*sites)
-    final_head = read_head_number()
+    final_revisions = asyncio.run(list_revisions())
+    final_head = final_revisions[-1].number
     stop_processes(node)
     shutil.rmtree("pool/node-0")
     shutil.copytree("snapshot", "pool/node-0")
@@ -75,7 +96,10 @@ def detect_bug(stack: ExitStack, is_control: bool) -> bool:
     has_progress = poll_until(lambda: read_head_number() > final_head + 1, SETUP_TIMEOUT_S)
     evidence = list(Path().glob("*/evidence/fork*"))
     print(f"the final head was {final_head}, and is {read_head_number()}; evidence of a fork: {evidence}")
-    return bool(evidence) or not has_progress or any(site.poll() is not None for site in sites)
+    is_chain_kept = asyncio.run(list_revisions())[: len(final_revisions)] == final_revisions
+    is_correct = is_chain_kept and has_progress and (not is_reissue_final or asyncio.run(is_key_refused("c")))
+    print(f"{is_chain_kept=}, {has_progress=}, {is_reissue_final=}")
+    return bool(evidence) or not is_correct or any(site.poll() is not None for site in sites)
 
 
 if __name__ == "__main__":

@@ -16,8 +16,17 @@ SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits 
 
 
 def create_witness(client: PoolClient, directory: Path) -> Witness:
-    """An administrator's acknowledgment makes no entry final, so one with read-only credentials needs no file."""
-    return Witness(client, LogFile(directory, Role.ADMINISTRATOR) if os.access(directory, os.W_OK) else None)
+    """An administrator's acknowledgment makes no entry final, so one with read-only credentials need not store it.
+
+    Its promise counts all the same, so it must report the log that ``directory`` has.
+    """
+    file = LogFile(directory, Role.ADMINISTRATOR)
+    if os.access(directory, os.W_OK):
+        return Witness(client, file)
+    log = file.read_log()
+    witness = Witness(client)
+    witness.log = log
+    return witness
 
 
 @asynccontextmanager

@@ -18,7 +18,7 @@ from coframe.client.credentials import Credentials
 from coframe.client.request_order import REQUEST_HASH_REQUEST, send_in_order
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
 from coframe.client.uploads import Upload
-from coframe.protocol.administration import MAX_CHANGED_MEMBER_COUNT, ORDERED_PATHS
+from coframe.protocol.administration import JOIN_PATH, MAX_CHANGED_MEMBER_COUNT, ORDERED_PATHS
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
     DeltaReader,
@@ -37,6 +37,7 @@ from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_log import WitnessLog
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
@@ -51,6 +52,13 @@ SLOW_DOWNLOAD_S = 5.0
 logger = structlog.get_logger()
 
 T = TypeVar("T")
+
+
+def _format_log_query(log: WitnessLog) -> str:
+    if log.head is None:
+        return "" if log.is_abstaining else "?log_index=0"
+    epoch, index = log.head.message.position
+    return f"?log_index={index}&log_era={epoch.era}&log_number={epoch.number}&log_nonce={epoch.nonce}"
 
 
 class PoolClient:
@@ -105,9 +113,10 @@ class PoolClient:
         self.credentials.trust_store.adopt_chain(await self.fetch_trust_chain())
         return self.trust_root
 
-    async def join_pool(self, token: str, is_key_seed: bool = False) -> Member:
+    async def join_pool(self, token: str, is_key_seed: bool = False, log: WitnessLog | None = None) -> Member:
+        """``log`` is what the member has stored. A recovery that has no earlier one takes the request as a promise."""
         request = JoinRequest.sign(token, self.credentials.key.public_key) if is_key_seed else JoinRequest(token)
-        return await self.request("POST", "/v1/join", Member, request)
+        return await self.request("POST", JOIN_PATH + _format_log_query(log or WitnessLog()), Member, request)
 
     async def get_member(self) -> Member:
         return await self.request("GET", "/v1/member", Member)

@@ -14,6 +14,7 @@ from coframe.client.credentials import (
     lock_credentials,
     save_credentials,
 )
+from coframe.client.log_file import LOG_FILE_NAMES, LogFile
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import store_log
 from coframe.protocol.api import KeyRotation
@@ -57,7 +58,8 @@ async def join_pool(
             async with PoolClient(credentials, options) as client:
                 if credentials.identity.root_fingerprint is UNSET:  # The invitation precedes `pool upgrade`.
                     await client.update_trust_root()  # An unconfirmed root must leave the invitation unused.
-                member = await client.join_pool(invitation.token, bool(invitation.is_key_seed))
+                log = LogFile(directory, invitation.role).read_log() if invitation.role in LOG_FILE_NAMES else None
+                member = await client.join_pool(invitation.token, bool(invitation.is_key_seed), log)
                 if check_pool is not None:
                     await check_pool(client)
                 await store_log(client, directory, member.role)

@@ -17,6 +17,8 @@ from coframe.node.recovery.replies import ReplyRecorder
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import INLINE_ANSWER_PREFIX, SLOT_PREFIX, Ledger, Slot
+from coframe.protocol.administration import JOIN_PATH
+from coframe.protocol.api import JoinRequest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -31,6 +33,7 @@ from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
 from tests.deterministic.recovery.schedule import RecoverySchedule
+from tests.deterministic.recovery.sites import RestartableSite
 from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, list_variants
 from tests.deterministic.schedule import run_scenario, run_schedule
 from tests.deterministic.sites import LONG_POLL_MS, create_client
@@ -347,6 +350,46 @@ class Script(RecoverySchedule):
         await self.wait_until(joining.done)
         assert joining.result().is_active_site
 
+    async def repeat_a_join_after_a_rollback(self, reports_log: bool) -> None:
+        """Without ``reports_log``, the request is that of release 0.5.0."""
+        member, token = Member("site2", invitation_hash=hash_bytes(bytes(32))), bytes(32).hex()
+        await self._start_command(partial(PoolClient.put_members, members=[member]))
+        snapshot, client = take_snapshot(self._pool), create_client(self._pool, member.name)
+        await self._reader.start_task(client.join_pool(token))
+        self._sites.append(site := RestartableSite(self._pool, self._checker, member.name))
+        await self.publish_revisions((2,))
+        site.stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._reader.start_task(
+            client.join_pool(token, log=site.log_file.log)
+            if reports_log
+            else client.request("POST", JOIN_PATH, Member, JoinRequest(token))
+        )
+        await self._require_wait_for(member.name, present_indices=(0, 1))
+
+    async def rejoin_with_the_previous_log_after_a_restart(self) -> None:
+        await self.publish_revisions()
+        await self._start_command(self._revoke_all)
+        await asyncio.sleep(5)
+        member = Member("site0", invitation_hash=hash_bytes(bytes(32)))
+        await self._start_command(partial(PoolClient.put_members, members=[member]))
+        self.restart_nodes()
+        self._start_command(self._wait_for_service)
+        client = create_client(self._pool, member.name, "reissued")
+        joining = self._reader.start_task(client.join_pool(bytes(32).hex(), log=self._sites[0].log_file.log))
+        await self.wait_until(joining.done)
+        assert joining.result().is_active_site
+
+    async def roll_back_before_an_enrollment_that_no_command_stored(self) -> None:
+        await self._start_command(PoolClient.get_member)
+        snapshot = take_snapshot(self._pool)
+        await self._reader.start_task(self._enroll(create_client(self._pool, "admin")))
+        await self.publish_revisions((2,))
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._start_command(self._wait_for_service)
+        await self.publish_revisions()
+
     async def replace_departed_sites(self, has_root_key: bool) -> None:
         await self.publish_revisions()
         await self._pause_rounds()
@@ -532,6 +575,20 @@ def test_no_round_opens_while_only_revoked_sites_could_make_it_final(has_root_ke
 
 def test_join_attempt_answers_for_an_invited_site():
     run_script(Script.restart_before_an_invited_site_has_joined)
+
+
+@pytest.mark.parametrize("reports_log", [False, True])
+def test_repeated_join_of_a_witness_does_not_answer_for_it(reports_log):
+    run_script(partial(Script.repeat_a_join_after_a_rollback, reports_log=reports_log))
+
+
+def test_join_attempt_with_an_earlier_log_answers_for_a_reissued_site():
+    run_script(Script.rejoin_with_the_previous_log_after_a_restart)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="enrollment-missing-from-log: no recovery awaits that site")
+def test_enrollment_that_no_administrator_has_stored_starts_no_second_chain():
+    run_script(Script.roll_back_before_an_enrollment_that_no_command_stored)
 
 
 def test_disks_from_before_the_first_sites_ran_start_no_second_chain():

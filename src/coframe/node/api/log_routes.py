@@ -23,6 +23,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_log import (
     LOG_SYNC_PATH,
+    Epoch,
     EpochClaim,
     LogEntry,
     LogSegment,
@@ -133,10 +134,20 @@ async def _record_reply(call: Call, member: Member, report: WitnessReport, state
             await call.context.replies.record_reply(witness_id, reply, state.final_index)
 
 
-async def record_join_attempt(context: ApiContext, invitation_hash: str) -> None:
-    """A member that asks a recovering pool to join has never been a witness, and so holds no later log."""
+def _may_hold_later_log(call: Call, state: LogState) -> bool:
+    if "log_index" not in call.request.query:  # The member has lost its log, or runs a release before 0.6.0.
+        return True
+    epoch = Epoch(
+        call.get_count("log_era", 0), call.get_count("log_number", 0), call.request.query.get("log_nonce", "")
+    )
+    return (index := call.get_count("log_index")) > 0 and state.tail.is_behind((epoch, index))
+
+
+async def record_join_attempt(call: Call, invitation_hash: str) -> None:
+    """Count the request as an invited member's promise. A repeated one may be of a witness that these disks predate."""
+    context = call.context
     state, name = context.ledger.log.state, context.membership.get_invited_name(invitation_hash)
-    if not state.is_serving and name is not None:
+    if not state.is_serving and name is not None and not _may_hold_later_log(call, state):
         reply = WitnessReply(state.mode.epoch.nonce, promising_key=invitation_hash)
         await context.replies.record_reply(format_invitation_id(name), reply, state.final_index)
 

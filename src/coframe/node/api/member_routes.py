@@ -53,7 +53,7 @@ MAX_UNENROLLED_BODY_SIZE = 2 << 10
 async def join_pool(call: Call) -> Member:
     async with read_change(call, JoinRequest, MAX_UNENROLLED_BODY_SIZE) as request:
         invitation_hash = request.verify_invitation(call.public_key)
-        await record_join_attempt(call.context, invitation_hash)
+        await record_join_attempt(call, invitation_hash)
         await call.context.ledger.log.require_serving()  # The invitation may be in a log that is yet to arrive.
         return await call.context.membership.redeem_invitation(invitation_hash, call.public_key)
 

@@ -40,23 +40,21 @@ class PromiseCounter:
         promised_ids = {witness_id for key, witness_id in ids_by_key.items() if key in supplying_keys}
         # Neither an administrator nor a member that asks to join has anything to supply.
         keys = {reply.promising_key for reply in replies.values()} - {None}
-        administrators = [item for item in self.members if item.is_active_administrator and item.public_key in keys]
+        administrators = [item for item in self.members if item.role is Role.ADMINISTRATOR and item.public_key in keys]
         joining = [member for member in invited if member.invitation_hash in keys]
         promised_ids |= {get_id(member.name) for member in administrators + joining}
         enrolled_ids = [get_id(member.name) for member in self._list_possible_holders()]
-        return find_missing_promises(self.changes, self.final_index, promised_ids, bool(administrators), enrolled_ids)
+        has_administrator = any(member.is_active_administrator for member in administrators)
+        return find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
 
     def _list_possible_holders(self) -> list[Member]:
         """Return the sites that a later entry may have appointed, and the administrators who may have enrolled more.
 
-        A site that was revoked during this recovery is among them. A sole administrator is awaited as such.
+        A member that was revoked during this recovery is among them. A sole administrator is awaited as such.
         """
-        administrators = [item for item in self.members if item.role is Role.ADMINISTRATOR and not item.is_revoked]
-        sites = [
-            member
-            for member in self.members
-            if member.role is Role.SITE and (not member.is_revoked or member.name in self.held_revocations)
-        ]
+        members = [item for item in self.members if not item.is_revoked or item.name in self.held_revocations]
+        administrators = [member for member in members if member.role is Role.ADMINISTRATOR]
+        sites = [member for member in members if member.role is Role.SITE]
         return sites + administrators * (len(administrators) > 1)
 
 

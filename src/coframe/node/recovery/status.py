@@ -48,7 +48,9 @@ async def read_recovery_status(
 def _add_missing(status: RecoveryStatus, missing: MissingPromises | None, counter: PromiseCounter) -> RecoveryStatus:
     if missing is None:
         return status
-    enrolled_ids = {counter.enrollments.get_current_id(item.name) for item in counter.members if not item.is_revoked}
+    # A revoked administrator has no daemon, so it is no retired site.
+    enrolled = (item for item in counter.members if not item.is_revoked or item.role is Role.ADMINISTRATOR)
+    enrolled_ids = {counter.enrollments.get_current_id(item.name) for item in enrolled}
     pending_names = tuple(sorted(set(map(get_witness_name, missing.witness_ids))))
     administrator_names = {member.name for member in counter.members if member.role is Role.ADMINISTRATOR}
     awaited_ids = set(missing.witness_ids)
@@ -176,7 +178,10 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
         loss = "replaces them as witnesses and keeps every revision"
     remedy = "Have them start `coframe site run`"
     if status.state == "recovering" and status.awaits_all_members:
-        remedy += "; an invited member must run `coframe site join`, and an administrator `coframe pool reconcile`"
+        remedy += (
+            "; one that has yet to join must run `coframe site join` (0.6.0 or later), and an administrator "
+            "`coframe pool reconcile`"
+        )
     if status.retired_sites:
         names = "some of them" if hides_sites else format_names(status.retired_sites)
         remedy += (
