@@ -179,8 +179,14 @@ async def test_site_refuses_whatever_one_region_or_a_revoked_key_has_signed(pool
 async def test_other_region_signs_and_adopts_only_what_its_own_replica_gives(pool: RegionPool):
     forged = await pool.forge_messages()
     segment = LogSegment(pool.sign_as_thief(forged.log_head), (forged.entry,))
+    # A serving pool reads no upload. Only a report of a later head makes it ask for one.
+    await pool.sites["s"].pool.request("POST", LOG_UPLOAD_PATH, object, segment)
+    report = replace(pool.sites["s"].witness.log.build_report(), head=segment.head)
     with pytest.raises(RefusalError, match=ONE_REGION):
-        await pool.sites["s"].pool.request("POST", LOG_UPLOAD_PATH, object, segment)
+        await pool.sites["s"].pool.request("POST", LOG_SYNC_PATH, object, report)
+    await pool.witness.synchronize_log()
+    assert not pool.witness.is_recovering
+    assert pool.witness.log.head.message.index < forged.entry.index
 
     head, result = (await pool.administrator.get_head()).message, (await pool.administrator.list_results())[0].message
     async with pool.connect_control() as control:
