@@ -53,7 +53,10 @@ def test_alarm_that_arrives_after_the_reply_is_reported_to_the_next_probe():
 async def test_node_without_a_certified_key_is_not_ready(tmp_path, monkeypatch):
     async with start_api_node(tmp_path / "pool") as node:
         assert (await node.client.get("/ready")).status == 200
-        monkeypatch.setattr(node.context.runtime.keys, "_signer", None)
+        # The key follower assigns the attribute whenever it reads the keys.
+        no_signer = property(lambda _: None, lambda *_: None)
+        monkeypatch.setattr(type(node.context.runtime.keys), "_signer", no_signer, raising=False)
+        await node.context.runtime.key_store.refresh_keys()
         status, refusal = await node.send_request(node.administrator_key, "GET", "/ready")
         assert (status, refusal.reason) == (503, Reason.NODE_BUSY) and "not certified" in refusal.message
 
