@@ -223,6 +223,17 @@ def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:
         assert summary.unchecked == ("that round 2 could not read or align the reference delta of 'west'",)
 
 
+def test_round_of_version_5_omits_a_revoked_site(tmp_path: Path) -> None:
+    definition = create_open_definition()
+    with start_pool(tmp_path, dataclasses.replace(definition, config=replace(definition.config, version=5))) as pool:
+        run_first_round(pool)
+        pool.run_command("revoke", "west")
+        report = pool.run_round(PRESENT)
+        assert (report.version, report.review.fill_weights, report.get_omitted_sites()) == (5, UNSET, ("west",))
+        assert list(report.get_next_history().shares.sites) == list(PRESENT)
+        assert pool.call_api(lambda client: replay_pool(client, 1)).unchecked == ()
+
+
 def test_site_that_was_revoked_during_an_aborted_round_has_no_fill(tmp_path: Path) -> None:
     with start_pool(tmp_path, create_open_definition()) as pool:
         run_first_round(pool)
