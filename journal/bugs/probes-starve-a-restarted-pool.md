@@ -13,3 +13,5 @@ Simulated sites run the daemon's polls and reports. [The journal](../crowds-of-s
 **Tests.** `tests/client/test_probe_rate.py`, `tests/site/test_simulated_load.py`, and `test_listener.py`, `test_request_slots.py` and `test_connection_guard.py` in `tests/node/`.
 
 **Cost.** A site notices a silent node up to 1.5 s later, and up to 9 s later while it waits for a round or trains.
+
+**A regression of the fix.** With `tls = false`, a busy node also shed the connection of a site that had sent a part of its upload and died, so its status lacked that attempt. `tests/node/test_late_uploads.py` failed under load. Only TLS connections are shed now.

@@ -75,3 +75,20 @@ def test_connections_that_closed_or_expired_in_the_accept_queue_get_no_protocol(
 
     addresses, live_address = uvloop.run(list_accepted_addresses())
     assert addresses == [live_address]
+
+
+def test_closed_connection_without_tls_delivers_its_bytes():
+    async def receive_bytes():
+        received = asyncio.get_running_loop().create_future()
+
+        class Protocol(asyncio.Protocol):
+            def data_received(self, data):
+                received.set_result(data)
+
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            with socket.create_connection(listener.getsockname()) as client:
+                client.sendall(b"a part of an upload")
+            with accept_in_batches(listener.fileno(), Protocol, has_tls=False):
+                return await asyncio.wait_for(received, 60)
+
+    assert uvloop.run(receive_bytes()) == b"a part of an upload"

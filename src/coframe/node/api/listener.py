@@ -31,12 +31,14 @@ def accept_in_batches(
     listener_descriptor: int,
     create_protocol: Callable[[], asyncio.BaseProtocol],
     is_overloaded: Callable[[], bool] = lambda: False,
+    has_tls: bool = True,
 ) -> Iterator[None]:
     """Accept from a server's socket beside the server itself, which still handles a lack of file descriptors.
 
     A connection gets no handshake if its client has closed it, or if it has waited for MAX_QUEUE_TIME_S. Otherwise the
     queue would grow to the clients' timeout, and every handshake would be for a client that is about to give up.
     While ``is_overloaded``, a batch is one connection: a site whose probe times out would need another handshake.
+    Without TLS nothing is shed: there is no handshake to save, and a closed connection can hold a part of an upload.
     """
     loop = asyncio.get_running_loop()
 
@@ -45,7 +47,9 @@ def accept_in_batches(
         with suppress(OSError):
             while accepted_count < batch_size and shed_count < MAX_SHED_COUNT:
                 connection, _address = listener.accept()
-                if _is_closed_by_peer(connection) or measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S:
+                if has_tls and (
+                    _is_closed_by_peer(connection) or measure_receive_idle_time(connection) > MAX_QUEUE_TIME_S
+                ):
                     connection.close()
                     shed_count += 1
                 else:

@@ -86,11 +86,11 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             backlog=LISTEN_BACKLOG,
             reuse_port=True,
         )
-        acceptors = ExitStack()
+        acceptors, has_tls = ExitStack(), runtime.api_ssl_context is not None
         try:
             for listener in server.sockets:
                 acceptors.enter_context(
-                    accept_in_batches(listener.fileno(), create_protocol, request_slots.has_waiting_probes)
+                    accept_in_batches(listener.fileno(), create_protocol, request_slots.has_waiting_probes, has_tls)
                 )
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
