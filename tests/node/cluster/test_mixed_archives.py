@@ -140,6 +140,7 @@ async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path,
             wrong_nodes, lambda status: status.lost_count or "archive" in (status.last_error or "")
         )
         assert [status.lost_count for status in statuses] == [0] * len(wrong_nodes)
+        await pool.wait_for_recovery()  # Until then a node refuses every download.
         credentials = pool.credentials.with_node_urls(pool.credentials.identity.node_urls[:1])
         async with PoolClient(credentials, ClientOptions(retry_timeout_s=0)) as client:
             with pytest.raises(UnavailableError, match="but an archive may"):
