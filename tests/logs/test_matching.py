@@ -187,3 +187,12 @@ def test_public_logs_that_cannot_make_a_pool_are_refused(tmp_path, public_path):
         read_public_data(open_logs(public_path, LogOptions(camera="top,wrist", frame_size=(128, 128))), SMALL)
     with pytest.raises(LogError, match="is constant in the public logs"):
         read_public_data(open_site_logs(write_logs(tmp_path, factor=0)), SMALL)
+
+
+def test_site_reads_a_clock_that_the_pool_has_as_a_column(tmp_path):
+    episodes = [{key: create_episode(seed)[key] for key in ("top", "action")} for seed in range(4)]
+    writers.write_lerobot_episodes(tmp_path, episodes, {"action": ["sequence", *JOINTS[1:]]})
+    options = LogOptions(frame_size=(12, 20), frame_stride=6, assume=("clocks_are_inputs",))
+    pool_stem = read_public_data(open_logs(tmp_path, options), SMALL)[1]
+    assert "sequence" not in open_site_logs(tmp_path).actions.names
+    assert sample_transitions(tmp_path, pool_stem) == sample_transitions(tmp_path, pool_stem, assume=options.assume)

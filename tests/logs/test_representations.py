@@ -44,6 +44,8 @@ def write_commands(path, name, compute_value):
         ("tov", lambda index: 10**5 * index),
         ("rolling_counter", lambda index: index % 8),
         ("sequence", lambda index: index),
+        ("t", lambda index: index / 10),
+        ("t_ms", lambda index: 100 * index),
     ],
 )
 def test_clock_of_a_message_is_no_action_or_state(tmp_path, name, compute_value):
@@ -60,6 +62,8 @@ def test_clock_of_a_message_is_no_action_or_state(tmp_path, name, compute_value)
         ("ramp_time", lambda index: 0.5 + index // 10),
         ("encoder_count", lambda index: 37 * index),
         ("joint_t", lambda index: (index / 20) ** 2),
+        ("O_T_EE_12", lambda index: 0.3 + index / 500),
+        ("t_x", lambda index: 0.3 + index / 500),
         ("x", lambda index: 150 + index / 10),
         ("counter_torque", lambda index: index / 3),
         ("rad_per_sec", lambda index: index / 10),
@@ -78,6 +82,27 @@ def test_clock_in_a_row_is_no_action_or_state(tmp_path, names, start_s):
     logs = open_logs(tmp_path, LogOptions(state="pose"))
     _, actions, states = logs.read_vectors(logs.episodes[0], range(20))
     assert actions.tolist() == states.tolist() == rows[:, 1:].tolist()
+
+
+def test_short_first_episode_hides_no_clock(tmp_path):
+    rows = np.stack([np.arange(20) / 10, SPEEDS], axis=1)
+    episodes = [{"top": FRAMES[:count], "action": rows[:count]} for count in (4, 20)]
+    writers.write_lerobot_episodes(tmp_path, episodes, {"action": ["time", "speed"]})
+    assert open_logs(tmp_path).actions.names == ("speed",)
+
+
+@pytest.mark.parametrize("names", ["sent,speed", "speed"])
+@pytest.mark.parametrize("is_bag", [False, True])
+def test_names_of_unnamed_columns_can_include_a_clock(tmp_path, is_bag, names):
+    rows = np.stack([1.7e9 + np.arange(20) / 10, SPEEDS], axis=1)
+    if is_bag:
+        commands = [(100 * index, "/cmd", "Command", {"data": row}) for index, row in enumerate(rows.tolist())]
+        write_mcap(tmp_path, commands + list_images(FRAMES), encoding="json")
+    else:
+        writers.write_lerobot_episodes(tmp_path, [{"top": FRAMES, "action": rows}])
+    logs = open_logs(tmp_path, LogOptions(action_names=names))
+    assert logs.actions.names == ("speed",)
+    assert logs.read_vectors(logs.episodes[0], range(20)).actions[:, 0].tolist() == SPEEDS.tolist()
 
 
 @pytest.mark.parametrize(

@@ -102,3 +102,43 @@ def test_unusable_hdf5_times_need_the_nominal_rate(tmp_path, datasets):
 def test_placeholders_frame_numbers_and_durations_leave_the_nominal_rate(tmp_path, datasets):
     write_hdf5(tmp_path, datasets, np.array([50]))
     assert read_rates(tmp_path) == [50, 50]
+
+
+@pytest.mark.parametrize(
+    "datasets", [{"t": ROWS / 29}, {"T": 20 + ROWS / 100}, {"time": 2 * ROWS}, {"timestamp": 10**12 + 333_333 * ROWS}]
+)
+def test_values_of_an_uncertain_unit_give_no_frame_rate(tmp_path, datasets):
+    write_hdf5(tmp_path, datasets, None)
+    assert open_logs(tmp_path).frame_period_s is None
+
+
+def test_quantity_with_the_letter_t_contradicts_no_nominal_rate(tmp_path):
+    write_hdf5(tmp_path, {"observations/t265_x": 1 + ROWS / 250})
+    assert read_rates(tmp_path) == [50, 50]
+
+
+def write_timed_episodes(root, *episode_times_s):
+    episode = {"top": writers.create_frames(0, 30), "action": writers.create_actions(0, 30)}
+    episodes = [episode | {"observation.timestamp": times_s[:, None]} for times_s in episode_times_s]
+    writers.write_lerobot_episodes(root, episodes)
+
+
+@pytest.mark.parametrize("first_times_s", [1.7e9 + (ROWS - (ROWS == 11)) / 7.4, 0.0 * ROWS])
+def test_first_lerobot_episode_hides_no_measured_times(tmp_path, first_times_s):
+    write_timed_episodes(tmp_path, first_times_s, 1.7e9 + ROWS / 7.4)
+    assert list_offered_assumptions(tmp_path) == BOTH
+
+
+@pytest.mark.parametrize(
+    ("times_s", "lost_count"), [(1.7e9 + (ROWS - (ROWS == 11)) / 20, 2), (0.0 * ROWS, 0), (np.nan * ROWS, 0)]
+)
+def test_repeated_time_costs_only_its_steps_and_a_placeholder_none(tmp_path, times_s, lost_count):
+    write_timed_episodes(tmp_path, 1.7e9 + ROWS / 20, times_s)
+    assert len(ClipReader(open_logs(tmp_path), (1, 2), Step(1, 0.05), 1).read_clip(1).windows) == 29 - lost_count
+
+
+def test_decreasing_lerobot_times_name_the_remedy(tmp_path):
+    write_timed_episodes(tmp_path, ROWS / 20, ROWS % 20 / 20)
+    logs = open_logs(tmp_path)
+    with pytest.raises(LogError, match="add frames_at_nominal_rate"):
+        logs.read_vectors(logs.episodes[1], range(30))

@@ -14,7 +14,9 @@ UNITS_S |= {"us": 1e-6, "usec": 1e-6, "ns": 1e-9, "nsec": 1e-9}
 STAMP_WORDS = frozenset(("stamp", "stamps", "timestamp", "timestamps", "utime"))
 TIME_WORDS = STAMP_WORDS | {"clock", "epoch", "t", "time", "times", "timestep", "timesteps", "ts", "uptime", "walltime"}
 
-_ASSUMPTION = "clocks_are_inputs"
+CLOCK_INPUTS = "clocks_are_inputs"
+MIN_CLOCK_VALUE_COUNT = 4
+
 _TIME_PARTS = frozenset(("sec", "secs", "seconds", "nanos", "nanosec", "nanoseconds", "nsec", "nsecs", "usec"))
 _SEQUENCE_WORDS = frozenset(("heartbeat", "seq", "seqno", "seqnum", "sequence"))
 _COUNTER_WORDS = frozenset(
@@ -22,10 +24,14 @@ _COUNTER_WORDS = frozenset(
 )
 _UNIX_TIMES_S = 1.2e9, 2.1e9  # From 2008 to 2036.
 _MIN_UPTIME_S = 1000
-_MIN_VALUE_COUNT = 4
 
 
-def _is_unix_time(values: Values) -> bool:
+def has_time_word(name: str) -> bool:
+    """Without the letter t, which also names a joint, a transform, a translation or a temperature."""
+    return not (TIME_WORDS - {"t"}).isdisjoint(split_words(name))
+
+
+def is_unix_time(values: Values) -> bool:
     low, high = _UNIX_TIMES_S
     return any(low < values.min() * unit and values.max() * unit < high for unit in UNITS_S.values())
 
@@ -45,17 +51,18 @@ def _is_clock(name: str, values: Values, times_s: Values | None) -> bool:
     if STAMP_WORDS.intersection(words) or last_word in _SEQUENCE_WORDS or "".join(field_words) in _TIME_PARTS:
         return True
     is_set = np.isfinite(values) & (values != 0)
-    if len(values := values[is_set]) < _MIN_VALUE_COUNT:
+    if len(values := values[is_set]) < MIN_CLOCK_VALUE_COUNT:
         return False
     steps = np.diff(values)
     if (_COUNTER_WORDS | _SEQUENCE_WORDS).intersection(words) and (steps == 1).mean() > 0.5:
         return True
     if (steps < 0).mean() > 0.1:
         return False
-    if _is_unix_time(values) or (last_word == "counter" and (steps > 0).mean() > 0.5):
+    if is_unix_time(values) or (last_word == "counter" and (steps > 0).mean() > 0.5):
         return True
     is_steady = (np.abs(steps - np.median(steps)) < np.median(steps) / 4).mean() > 0.8
-    has_time_name = bool((TIME_WORDS if is_steady else TIME_WORDS - {"t"}).intersection(words))  # T also names a joint.
+    field, _, unit = name.rpartition(".")[2].partition("_")
+    has_time_name = has_time_word(name) or (is_steady and field == "t" and unit in ("", *UNITS_S))
     is_advancing = (steps > 0).mean() > 0.5
     return bool(
         is_advancing and (has_time_name or (times_s is not None and _follows_log_time(values, times_s[is_set])))
@@ -73,7 +80,7 @@ def find_clock_labels(
 
     `samples` has each column's values in order of time, and their times in seconds if those are known.
     """
-    if _ASSUMPTION in options.assume:
+    if CLOCK_INPUTS in options.assume:
         return []
     unnamed = key.rpartition("/")[2] if len(samples) == 1 else ""
     labels = [
@@ -81,7 +88,7 @@ def find_clock_labels(
     ]
     if labels:
         finding = f"the columns {format_names(map(str, labels))} of {key} are clocks or counters"
-        remedy = f"add {_ASSUMPTION} to `assume` to read them"
+        remedy = f"add {CLOCK_INPUTS} to `assume` to read them"
         if len(labels) == len(samples):
             raise LogError(f"{path}: {finding}, expected a commanded or measured quantity; {remedy}")
         notes.append(f"{finding}, and are left out; {remedy}")

@@ -7,7 +7,7 @@ import h5py
 import numpy as np
 
 from coframe.datasets.assumptions import choose_assumption
-from coframe.datasets.clock_columns import STAMP_WORDS, TIME_WORDS
+from coframe.datasets.clock_columns import STAMP_WORDS, TIME_WORDS, has_time_word
 from coframe.datasets.naming import split_words
 from coframe.datasets.reader import Values
 from coframe.datasets.row_times import (
@@ -83,7 +83,7 @@ def time_episode(
                 if is_clock and (rank < 2 or len(group[key]) == len(group[camera_key])):
                     problem = f"the timestamps in {key} {times}"
             elif (
-                (is_clock or rank < 2 or nominal_period_s)
+                (is_clock or rank < 2 or (nominal_period_s and has_time_word(key)))
                 and np.ptp(times)
                 and (unit_s := choose_unit(key, times, nominal_period_s))
             ):

@@ -21,6 +21,7 @@ from coframe.datasets.reader import Frame, FrameHandler, LogError, MetadataReade
 from coframe.datasets.row_times import NOMINAL_RATE, TIME_ASSUMPTIONS, TimeColumn, describe_rate_conflict
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
+_REPEATED_TIME_STEP_S = 1e-6  # Above the resolution of a Unix time in float64.
 _CACHED_FOOTER_COUNT = 4
 _CACHED_EPISODE_COUNT = 8  # One for each decoder thread. The held-out split reads an episode's rows several times.
 _IMAGES_PER_BATCH = 16
@@ -112,7 +113,11 @@ class EpisodeRows(NamedTuple):
         return self.columns["timestamp"][:, 0] if "timestamp" in self.columns else self.frame_indices / fps
 
     def get_stored_times(self, fps: float, column: TimeColumn | None) -> Values:
-        return self.columns[column.key][:, 0] * column.unit_s if column else self.get_times(fps)
+        """Ignore `column` if it holds a placeholder. A repeated time, as of a stale frame, becomes slightly later."""
+        times = self.columns[column.key][:, 0] * column.unit_s if column else np.zeros(1)
+        if not (np.abs(intervals := np.diff(times)) > 0).any():
+            return self.get_times(fps)
+        return times + np.append(0, np.cumsum(intervals == 0)) * _REPEATED_TIME_STEP_S
 
     def describe_rate_conflict(self, fps: float, column: TimeColumn | None) -> str | None:
         """Deleted rows leave gaps in both the times and the frame indices, which are no conflict."""
@@ -285,6 +290,11 @@ class LeRobotReader(MetadataReader):
             )
         is_nominal = self.time_assumption == NOMINAL_RATE
         times = rows.frame_indices / self.fps if is_nominal else rows.get_stored_times(self.fps, self.time_column)
+        if self.time_column and not (np.diff(times[frames.start : frames.stop]) > 0).all():
+            raise LogError(
+                f"{self.root}: episode {location.episode_index}: the column {self.time_column.key} decreases or is NaN "
+                f"from frame {frames[0]} to {frames[-1]}, expected ascending times; add {NOMINAL_RATE} to `assume`"
+            )
         return Vectors(times[frames.start : frames.stop], actions, states)
 
     def list_files(self, location: Location) -> list[Path]:

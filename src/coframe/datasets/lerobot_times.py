@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import product
 
 import numpy as np
 
@@ -23,13 +24,15 @@ from coframe.datasets.row_times import (
 _TIMED_EPISODE_COUNT = 3  # Unless one of them has another rate. Reading any other episode checks its rate too.
 
 
-def _find_time_column(recording: Recording, keys: Sequence[str], fps: float) -> TimeColumn | None:
+def _find_time_column(
+    recording: Recording, episodes: Sequence[LogEpisode], keys: Sequence[str], fps: float
+) -> TimeColumn | None:
     """LeRobot computes `timestamp` from the frame index, so a recorder stores measured times under another key."""
     ranks = {key: rank_time_key(key, recording.cameras[0]) for key in keys if TIME_WORDS.intersection(split_words(key))}
-    for key in sorted((key for key in ranks if ranks[key] < 2), key=ranks.__getitem__):
+    for key, episode in product(sorted((key for key in ranks if ranks[key] < 2), key=ranks.__getitem__), episodes):
         with suppress(LogError):
-            times, *others = read_rows(recording.path, recording.episodes[0].location, [key]).columns[key].T
-            if not others and len(times) > 1 and (np.diff(times) > 0).all():
+            times, *others = read_rows(recording.path, episode.location, [key]).columns[key].T
+            if not others and len(times) > 1 and (np.diff(times) >= 0).all() and np.median(np.diff(times)) > 0:
                 return TimeColumn(key, choose_unit(key, times, 1 / fps) or 1 / fps)
     return None
 
@@ -49,8 +52,9 @@ def time_episodes(recording: Recording, keys: Sequence[str], fps: float, assumpt
 
     if assumption == NOMINAL_RATE or not (episodes := recording.episodes):
         return None
-    column = _find_time_column(recording, keys, fps)
-    if assumption is None and not any(map(find_conflict, episodes[:: -(-len(episodes) // _TIMED_EPISODE_COUNT)])):
+    timed_episodes = episodes[:: -(-len(episodes) // _TIMED_EPISODE_COUNT)]
+    column = _find_time_column(recording, timed_episodes, keys, fps)
+    if assumption is None and not any(map(find_conflict, timed_episodes)):
         return column
     recording.episodes = []
     for episode in episodes:

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
+from coframe.datasets.clock_columns import CLOCK_INPUTS
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.datasets.episode_units import UnitAmbiguityFile, UnitMismatch, find_unit_mismatches, has_declared_unit
 from coframe.datasets.index import open_logs
@@ -139,6 +140,24 @@ class _Matcher:
             self.logs = logs if options == logs.options else self._index_again(options)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
+
+    def select_pool_clocks(self, inputs: InputSpecification) -> None:
+        """Read the columns that resemble clocks if the pool has one of them, as a pool of release 0.5.0 can."""
+
+        def count_absent_columns(logs: Logs) -> int:
+            pairs = (inputs.actions, logs.actions), (inputs.states, logs.states)
+            return sum(
+                find_counterparts(tuple(column.name for column in expected), columns.names).count(None)
+                for expected, columns in pairs
+            )
+
+        logs, options = self.logs, self.logs.options
+        if count_absent_columns(logs) and any(CLOCK_INPUTS in note for note in logs.findings.notes):
+            with suppress(LogError):  # `match_columns` reports the mismatch.
+                indexed = self._index_again(msgspec.structs.replace(options, assume=(*options.assume, CLOCK_INPUTS)))
+                if count_absent_columns(indexed) < count_absent_columns(logs):
+                    self.logs = indexed
+                    self.adjustments.append("columns that resemble clocks are read, because the pool has one of them")
 
     def select_pool_action(self, inputs: InputSpecification) -> None:
         """Use the joint states of most recordings if they have the pool's columns, which the others' commands lack."""
@@ -377,6 +396,7 @@ def match_logs(
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
         matcher.select_pool_keys(inputs)
+        matcher.select_pool_clocks(inputs)
         matcher.select_pool_action(inputs)
         matcher.select_pool_columns(inputs)
         if (cameras := matcher.logs.selected_cameras) != inputs.cameras:

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
+from itertools import compress
 from pathlib import Path
 from typing import Literal
 
@@ -237,9 +238,16 @@ def choose_action_keys(path: Path, options: LogOptions, keys: Sequence[str]) -> 
 
 
 def name_columns(
-    path: Path, kind: VectorKind, options: LogOptions, labels_by_key: Mapping[str, Sequence[str | int]]
+    path: Path,
+    kind: VectorKind,
+    options: LogOptions,
+    labels_by_key: Mapping[str, Sequence[str | int]],
+    labels_with_clocks: Mapping[str, Sequence[str | int]] | None = None,
 ) -> Columns:
-    """Name the columns of several keys. A label is the name that the file gives a column, or else its index."""
+    """Name the columns of several keys. A label is the name that the file gives a column, or else its index.
+
+    `action_names` and `state_names` can also have a name for each unnamed clock, which only `labels_with_clocks` has.
+    """
     label_counts = Counter(label for labels in labels_by_key.values() for label in labels)
     names: list[str] = []
     positional_indices = []
@@ -250,6 +258,14 @@ def name_columns(
                 positional_indices.append(len(names))
             names.append(label if isinstance(label, str) and label_counts[label] == 1 else f"{prefix}.{label}")
     if positional_indices and (given_names := split_names(getattr(options, f"{kind}_names"))):
+        is_selected = [
+            label in labels_by_key[key]
+            for key, labels in (labels_with_clocks or {}).items()
+            for label in labels
+            if isinstance(label, int)
+        ]
+        if len(given_names) == len(is_selected):
+            given_names = tuple(compress(given_names, is_selected))
         if len(given_names) != len(positional_indices):
             raise LogError(
                 f"{path}: `{kind}_names` has {len(given_names)} names, expected {len(positional_indices)}, "

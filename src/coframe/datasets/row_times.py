@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coframe.datasets.clock_columns import TIME_WORDS, UNITS_S
+from coframe.datasets.clock_columns import TIME_WORDS, UNITS_S, has_time_word, is_unix_time
 from coframe.datasets.naming import list_camera_words, split_words
 from coframe.datasets.reader import Values
 from coframe.datasets.ros.container import estimate_period
@@ -26,6 +26,7 @@ _GENERIC_WORDS = TIME_WORDS - {"timestep", "timesteps"} | {
     "wall",
 }
 _TYPICAL_PERIOD_S = 0.05  # The nearest unit gives from 0.63 to 632 fps.
+_INFERRED_RATES_FPS = 6.5, 250  # Ticks of 100 ns give a rate below this range, and every second row number one above.
 
 
 class TimeColumn(NamedTuple):
@@ -40,13 +41,16 @@ def rank_time_key(key: str, camera: str) -> int:
 
 
 def choose_unit(key: str, times: Values, nominal_period_s: float | None) -> float | None:
-    """Return the seconds in one unit of `times`, or None for frame numbers without a rate."""
+    """Return the seconds in one unit of `times`, or None if only a nominal rate can tell."""
     if unit_s := UNITS_S.get(split_words(key)[-1]):
         return unit_s
     if (interval := float(np.median(np.diff(times)))) == 1 and times[0] < 1e9:
         return nominal_period_s
     expected_s = nominal_period_s or _TYPICAL_PERIOD_S
-    return min(UNITS_S.values(), key=lambda unit_s: abs(math.log(interval * unit_s / expected_s)))
+    unit_s = min(UNITS_S.values(), key=lambda unit_s: abs(math.log(interval * unit_s / expected_s)))
+    min_rate, max_rate = _INFERRED_RATES_FPS
+    is_plausible = has_time_word(key) and (unit_s == 1 or min_rate < 1 / (interval * unit_s) < max_rate)
+    return unit_s if nominal_period_s or is_plausible or is_unix_time(times) else None
 
 
 def measure_period(times_s: Values) -> float:

@@ -5,7 +5,7 @@ from itertools import compress
 
 import numpy as np
 
-from coframe.datasets.clock_columns import find_clock_labels
+from coframe.datasets.clock_columns import MIN_CLOCK_VALUE_COUNT, find_clock_labels
 from coframe.datasets.naming import VectorKind, describe_nan_columns, name_columns
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import Columns, LogError, Recording, Values
@@ -21,14 +21,14 @@ def select_columns(
     iterate_episode_values: Callable[[str], Iterable[Values]],
 ) -> tuple[Columns, ColumnMasks]:
     """Leave out clocks, and columns that are NaN in all episodes. Reads episodes until each column has had a number."""
-    masks, selected_labels = {}, {}
+    masks, selected_labels, logged_labels = {}, {}, {}
     for key, labels in labels_by_key.items():
         has_number, sample = np.zeros(len(labels), bool), np.empty((0, len(labels)))
         for values in iterate_episode_values(key):
             if values.shape[1] == len(labels):
                 has_number |= ~np.isnan(values).all(axis=0)
                 sample = max(sample, values, key=len)
-            if has_number.all():
+            if has_number.all() and len(sample) > MIN_CLOCK_VALUE_COUNT:  # A first value of 0 does not count.
                 break
         if len(sample) == 0:
             has_number[:] = True  # No episode is readable, and each reports its own cause.
@@ -39,8 +39,8 @@ def select_columns(
         samples = {label: (column, None) for label, column in compress(zip(labels, sample.T, strict=True), has_number)}
         clock_labels = find_clock_labels(recording.path, key, samples, options, recording.notes)
         masks[key] = [label in samples and label not in clock_labels for label in labels]
-        selected_labels[key] = list(compress(labels, masks[key]))
-    return name_columns(recording.path, kind, options, selected_labels), masks
+        selected_labels[key], logged_labels[key] = list(compress(labels, masks[key])), list(samples)
+    return name_columns(recording.path, kind, options, selected_labels, logged_labels), masks
 
 
 def join_columns(masks: ColumnMasks, row_count: int, read_values: Callable[[str], Values]) -> Values:

@@ -174,7 +174,7 @@ class _EpisodeFinder:
         """Find the columns of `topics`, and drop the frames at which one of them has no value in force."""
         path, field_paths = self._recording.path, split_names(getattr(self._options, f"{kind}_field"))
         signals: list[Signal] = []
-        stored_labels, available_paths, unmatched_paths = {}, [], set(field_paths)
+        stored_labels, logged_labels, available_paths, unmatched_paths = {}, {}, [], set(field_paths)
         for name in topics:
             topic = self._bag.topics[name]
             survey = survey_topic(topic, kind, field_paths)
@@ -187,9 +187,10 @@ class _EpisodeFinder:
             if nan_labels := [label for label in survey.columns if label not in survey.start_times]:
                 self._recording.notes.append(describe_nan_columns(name, nan_labels))
             clocks = frozenset(find_clock_labels(path, name, survey.samples, self._options, self._recording.notes))
-            fields = [field for label, field in survey.columns.items() if label in survey.samples.keys() - clocks]
-            stored_labels[name] = [field.label for field in fields]
-            labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
+            fields = [field for label, field in survey.columns.items() if label in survey.samples]
+            stored_labels[name] = [field.label for field in fields if field.label not in clocks]
+            logged_labels[name] = [field.label for field in sorted(fields, key=lambda field: field.build_order_key())]
+            labels = tuple(label for label in logged_labels[name] if label not in clocks)
             delays = self._time_signal(name)
             start_times = tuple(
                 delays.convert_times(np.array([survey.start_times[label] for label in labels])).tolist()
@@ -202,7 +203,8 @@ class _EpisodeFinder:
                 f"{path}: `{kind}_field` {min(unmatched_paths)!r} selects no number of {format_names(topics)}; "
                 f"choose the first parts of one of: {format_names(available_paths)}"
             )
-        columns = name_columns(path, kind, self._options, {signal.topic.name: signal.labels for signal in signals})
+        selected_labels = {signal.topic.name: signal.labels for signal in signals}
+        columns = name_columns(path, kind, self._options, selected_labels, logged_labels)
         if signals:
             names = dict(zip(signals[0].labels, columns.names, strict=False))
             columns = columns._replace(stored_order=tuple(names[label] for label in stored_labels[topics[0]]))
