@@ -10,4 +10,4 @@
 
 **Test.** `tests/logs/test_representations.py::test_clock_of_a_message_is_no_action_or_state`, `::test_clock_in_a_row_is_no_action_or_state` and `::test_quantity_with_a_similar_name_stays`
 
-**Cost.** The sites of a pool whose public logs had such a column must set `assume = ["clocks_are_inputs"]`.
+**Cost.** A pool whose public logs had such a column keeps it, and [its sites read it](clock-column-stops-upgraded-site.md).

@@ -1,9 +1,10 @@
 """Recognizes the columns of an action or a state that hold a clock or a message counter, in every format."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from coframe.datasets.naming import format_names, split_words
 from coframe.datasets.options import LogOptions
@@ -14,9 +15,9 @@ UNITS_S |= {"us": 1e-6, "usec": 1e-6, "ns": 1e-9, "nsec": 1e-9}
 STAMP_WORDS = frozenset(("stamp", "stamps", "timestamp", "timestamps", "utime"))
 TIME_WORDS = STAMP_WORDS | {"clock", "epoch", "t", "time", "times", "timestep", "timesteps", "ts", "uptime", "walltime"}
 
-CLOCK_INPUTS = "clocks_are_inputs"
 MIN_CLOCK_VALUE_COUNT = 4
 
+_ASSUMPTION = "clocks_are_inputs"
 _TIME_PARTS = frozenset(("sec", "secs", "seconds", "nanos", "nanosec", "nanoseconds", "nsec", "nsecs", "usec"))
 _SEQUENCE_WORDS = frozenset(("heartbeat", "seq", "seqno", "seqnum", "sequence"))
 _COUNTER_WORDS = frozenset(
@@ -80,7 +81,7 @@ def find_clock_labels(
 
     `samples` has each column's values in order of time, and their times in seconds if those are known.
     """
-    if CLOCK_INPUTS in options.assume:
+    if _ASSUMPTION in options.assume:
         return []
     unnamed = key.rpartition("/")[2] if len(samples) == 1 else ""
     labels = [
@@ -88,8 +89,16 @@ def find_clock_labels(
     ]
     if labels:
         finding = f"the columns {format_names(map(str, labels))} of {key} are clocks or counters"
-        remedy = f"add {CLOCK_INPUTS} to `assume` to read them"
+        remedy = f"add {_ASSUMPTION} to `assume` to read them"
         if len(labels) == len(samples):
             raise LogError(f"{path}: {finding}, expected a commanded or measured quantity; {remedy}")
         notes.append(f"{finding}, and are left out; {remedy}")
     return labels
+
+
+def has_clock_note(notes: Iterable[str]) -> bool:
+    return any(_ASSUMPTION in note for note in notes)
+
+
+def assume_clock_inputs(options: LogOptions) -> LogOptions:
+    return replace(options, assume=(*options.assume, _ASSUMPTION))

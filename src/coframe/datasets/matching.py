@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from coframe.datasets.clock_columns import CLOCK_INPUTS
+from coframe.datasets.clock_columns import assume_clock_inputs, has_clock_note
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.datasets.episode_units import UnitAmbiguityFile, UnitMismatch, find_unit_mismatches, has_declared_unit
 from coframe.datasets.index import open_logs
@@ -151,10 +151,10 @@ class _Matcher:
                 for expected, columns in pairs
             )
 
-        logs, options = self.logs, self.logs.options
-        if count_absent_columns(logs) and any(CLOCK_INPUTS in note for note in logs.findings.notes):
+        logs = self.logs
+        if count_absent_columns(logs) and has_clock_note(logs.findings.notes):
             with suppress(LogError):  # `match_columns` reports the mismatch.
-                indexed = self._index_again(msgspec.structs.replace(options, assume=(*options.assume, CLOCK_INPUTS)))
+                indexed = self._index_again(assume_clock_inputs(logs.options))
                 if count_absent_columns(indexed) < count_absent_columns(logs):
                     self.logs = indexed
                     self.adjustments.append("columns that resemble clocks are read, because the pool has one of them")

@@ -1,6 +1,7 @@
 """Opens a site's logs with the inputs of its manifest, and records there what they resolved to."""
 
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -9,6 +10,7 @@ import structlog
 from coframe.client.network_settings import SETTINGS_FILE_NAME
 from coframe.datasets import LogError, LogOptions, Logs, LogSource, MismatchError, open_logs
 from coframe.datasets.catalog import Catalog
+from coframe.datasets.clock_columns import assume_clock_inputs, has_clock_note
 from coframe.datasets.disk_cache import DiskCache, derive_key
 from coframe.datasets.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.datasets.index import NoEpisodeError
@@ -52,15 +54,24 @@ def open_catalog(directory: Path, settings: SiteSettings, index_cache: DiskCache
 
 
 def _index_listing(listing: Listing, settings: SiteSettings, manifest: Manifest, index_cache: DiskCache) -> Logs:
+    """A clock that the site has read as an action column stays one, because the columns' hash decides the sides."""
     layout = manifest.layout
-    return open_logs(
+    index_logs = partial(
+        open_logs,
         listing,
-        settings.logs,
         allow_any_camera=True,
         index_cache=index_cache,
         pool_names=None if layout is None else (layout.actions.used_names, layout.states.used_names),
         selection=manifest.selection,
     )
+    logs = index_logs(settings.logs)
+    if layout is not None and has_clock_note(logs.findings.notes):
+        stored_names = layout.actions.logged_names
+        if absent_count := find_counterparts(stored_names, logs.actions.names).count(None):
+            indexed = index_logs(assume_clock_inputs(settings.logs))
+            if find_counterparts(stored_names, indexed.actions.names).count(None) < absent_count:
+                return indexed
+    return logs
 
 
 def _derive_unmatched_batch_key(settings: SiteSettings) -> bytes:
