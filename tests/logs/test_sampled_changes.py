@@ -123,6 +123,18 @@ def test_pattern_names_a_directory_that_is_listed_under_a_link(tmp_path, logs_di
         assert source.held_out_episode_count == 8
 
 
+def test_glob_pattern_does_not_match_a_directory_above_the_source(tmp_path, logs_directory, monkeypatch):
+    write_files(logs_directory / "logs_2027", range(1000, 1008))
+    options, named_frames = LogOptions(held_out=("logs*",)), read_frames(logs_directory / "logs_2027")
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=options) as source:
+        assert source.held_out_episode_count == 8
+    (logs_directory / "logs_2027").rename(logs_directory / "renamed")
+    shutil.rmtree(tmp_path / site_inputs.CACHE_DIRECTORY_NAME)
+    with open_source(tmp_path, logs=options) as source:
+        assert named_frames.isdisjoint(collect_training_frames(source, 6))
+
+
 def test_rename_of_more_named_episodes_than_were_read_stops_the_training(tmp_path, logs_directory, monkeypatch):
     lower_limits(monkeypatch)
     named_frames = read_frames(logs_directory / "1")

@@ -117,7 +117,7 @@ class EpisodeRows(NamedTuple):
         times = self.columns[column.key][:, 0] * column.unit_s if column else np.zeros(1)
         if not (np.abs(intervals := np.diff(times)) > 0).any():
             return self.get_times(fps)
-        return times + np.append(0, np.cumsum(intervals == 0)) * _REPEATED_TIME_STEP_S
+        return np.asarray(times + np.append(0, np.cumsum(intervals == 0)) * _REPEATED_TIME_STEP_S)
 
     def describe_rate_conflict(self, fps: float, column: TimeColumn | None) -> str | None:
         """Deleted rows leave gaps in both the times and the frame indices, which are no conflict."""

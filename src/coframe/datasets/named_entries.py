@@ -33,7 +33,7 @@ def _build_expressions(pattern: str, root: str) -> tuple[str, str]:
     whole = f"{start}{_translate_pattern(pattern.rstrip('/'))}(?:/|$)"
     if not recording:
         stem = _translate_pattern(re.sub(r":\d+$", "", name))
-        return rf"{whole}|^.*/{stem}\.[^/]*$", "(?!)"
+        return rf"{whole}|^.*/(?=[^/]*$){stem}\.[^/]*$", "(?!)"
     return whole, f"{start}{_translate_pattern(recording)}$"
 
 
