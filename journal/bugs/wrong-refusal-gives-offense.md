@@ -8,6 +8,7 @@ Behind a load balancer, one node's signature error was final too, because the cl
 **Cause.** Only `unauthenticated` needed a majority's word.
 
 **Fix.** Every permanent refusal of a commitment, a payload, an answer or a submission's status needs a majority of the addresses, or 5 s without another reply. A client with one address for a pool of several nodes tries five connections.
+At first, another node's `node_busy` counted as no reply, so a refusal stood under load; a model testing the fix read that.
 
 **Tests.** `tests/deterministic/test_wrong_replies.py::test_wrong_refusals_of_one_node_cost_no_site_its_delta`, `tests/site/test_transport.py::test_refusal_behind_a_load_balancer_needs_several_connections`
 

@@ -115,8 +115,22 @@ def test_round_ends_although_nodes_cannot_load_its_inputs(failing_hosts, expecte
             raise UnavailableError("an input is unreadable")
         return await prepare_round(follower, state)
 
-    report = run_patched_round([(RoundFollower, "_prepare_round", prepare_or_fail), IGNORE_CHECKER])
+    patches = [(RoundFollower, "_prepare_round", prepare_or_fail), (clock, "MAX_STORAGE_OUTAGE_S", 30.0)]
+    report = run_patched_round([*patches, IGNORE_CHECKER])
     assert (report.skip, len(report.submissions), report.standings) == (expected, 3, {})
+
+
+def test_answered_deltas_are_evaluated_after_a_long_failure_to_load_the_inputs():
+    world, prepare_round = World(1, len(REGIONS)), RoundFollower._prepare_round
+
+    async def prepare_or_fail(follower, state):
+        if asyncio.get_running_loop().time() - started_at.setdefault(0, asyncio.get_running_loop().time()) < 90:
+            raise UnavailableError("an input is unreadable")
+        return await prepare_round(follower, state)
+
+    started_at = {}
+    report = run_patched_round([(RoundFollower, "_prepare_round", prepare_or_fail), IGNORE_CHECKER], world)
+    assert [item.verdict.refusal for item in report.submissions] == [None] * 3
 
 
 def test_recovery_ends_each_worker_that_has_served():

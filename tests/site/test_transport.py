@@ -492,6 +492,27 @@ async def test_refusal_behind_a_load_balancer_needs_several_connections(nodes, c
     assert len(set(transports)) == expected_count
 
 
+async def test_refusal_of_one_node_does_not_stand_while_the_others_are_busy(nodes, credentials, monkeypatch):
+    refusals = []
+
+    async def refuse_commitment(point, request):
+        if point == "commitment":
+            refusals.append(request)
+            raise RefusalError(Reason.LATE, "the round has closed")
+
+    async def delay_commitment(point, _):
+        if point == "commitment":
+            raise RefusalError(Reason.NODE_BUSY if len(refusals) < 2 else Reason.FORBIDDEN, "another node's reply")
+
+    monkeypatch.setattr("coframe.client.connection.LASTING_FAILURE_S", 1e-6)
+    nodes[0].on_point, nodes[1].on_point, nodes[2].on_point = refuse_commitment, delay_commitment, delay_commitment
+    message = Commitment(1, ZERO_DIGEST, 0, credentials.name, hash_bytes(DATA), len(DATA), ZERO_DIGEST)
+    async with PoolClient(credentials) as client:
+        client.connection.select_node(0)
+        with pytest.raises(RefusalError, match="another node's reply"):
+            await client.send_commitment(credentials.key.sign_message(message))
+
+
 async def test_client_with_one_address_leaves_a_failing_connection(nodes, credentials):
     """Behind a TCP load balancer, only a new connection reaches another node."""
     transports = []

@@ -179,6 +179,8 @@ class Connection(ClientState):
                     not needs_confirmation or self._is_confirmed(attempt.node_url, refused_at)
                 ):
                     raise
+                if error.reason is Reason.NODE_BUSY and attempt.node_url not in refused_at:
+                    refused_at = {url: [] for url in refused_at}  # This node runs, so its word is worth the wait.
                 errors[attempt.node_url] = failure = error
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)

@@ -12,6 +12,7 @@ from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
+from coframe.node.rounds import clock
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
@@ -88,7 +89,7 @@ class Controller:
                 elif (active := self._follower.active) is not None and active.record == state.record:
                     await self._advance_round(state, active)
                 else:
-                    delay_s = state.require_record().deadline_ms / 1000 + SLOW_NODE_EXPIRY_S
+                    delay_s = state.require_record().deadline_ms / 1000 + clock.MAX_STORAGE_OUTAGE_S
                     if self._should_attempt("unreadable", self._lacks_inputs(state.round_number), delay_s):
                         await self._adopt_state(await self._ledger.close_round(state, UNREADABLE_INPUTS_ABORT))
             except (CoframeError, OSError) as error:
