@@ -1,7 +1,7 @@
 # The bugs of 0.5.0
 
 Every bug that was found in 0.5.0 or in its fixes, with its outcome. Each entry says who found it, how it showed, the cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) describe what is open.
-An ID names a tester's report and a number in it. The reports named `second` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug.
+An ID names a tester's report and a number in it. The reports named `second` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
 
 | ID | Outcome | Entries |
 |---|---|---|
@@ -54,10 +54,10 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | limits 1 | fixed | [probes-starve-a-restarted-pool](probes-starve-a-restarted-pool.md) |
 | limits 2 | fixed in part | [repair-misses-old-rounds](repair-misses-old-rounds.md) |
 | limits 3 | fixed | [read-events-break-backups](read-events-break-backups.md) |
-| limits 4 | fixed | [joins-block-openings](joins-block-openings.md) |
+| limits 4 | fixed in part | [joins-block-openings](joins-block-openings.md) |
 | follow-up 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
 | follow-up 2 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
-| follow-up 3 | fixed in part | [trial-restore-revokes-keys](trial-restore-revokes-keys.md) |
+| follow-up 3 | fixed | [trial-restore-revokes-keys](trial-restore-revokes-keys.md) |
 | follow-up 4 | fixed | [growth-releases-best-revision](growth-releases-best-revision.md) |
 | follow-up 5 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
 | follow-up 6 | fixed | [backup-skips-references](backup-skips-references.md) |
@@ -80,6 +80,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | site 3 | fixed | [long-bags-leave-one-episode-in-batch](long-bags-leave-one-episode-in-batch.md) |
 | site 4 | fixed | [frequent-rescans-freeze-batch](frequent-rescans-freeze-batch.md) |
 | site 5 | fixed | [partial-download-refused](partial-download-refused.md) |
+| site 6 | fixed | [missing-settings-bypass-proxy](missing-settings-bypass-proxy.md) |
 | site 7 | fixed | [store-outage-keeps-deleted-recordings](store-outage-keeps-deleted-recordings.md) |
 | site 8 | fixed | [rescan-misses-deleted-episodes](rescan-misses-deleted-episodes.md) |
 | site 9 | fixed | [removed-episode-keeps-unit-ambiguous](removed-episode-keeps-unit-ambiguous.md) |
@@ -102,6 +103,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | dependencies 4 | fixed | [aws-variables-refused](aws-variables-refused.md) |
 | dependencies 5 | fixed | [skipped-counter-falls](skipped-counter-falls.md) |
 | dependencies 6 | fixed | [chart-repeated-join](chart-repeated-join.md) |
+| dependencies 7 | fixed | [onnx-export-changes-encoder](onnx-export-changes-encoder.md) |
 | dependencies 8 | fixed | [aws-variables-refused](aws-variables-refused.md) |
 | dependencies 9 | fixed | [directory-marker-as-log](directory-marker-as-log.md) |
 | dependencies 10 | fixed | [rosbags-lower-bound](rosbags-lower-bound.md) |
@@ -137,6 +139,12 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | second core 2 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
 | second core 3 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
 | second clients 1 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
+| second clients 2 | fixed | [sudo-apply-is-ignored](sudo-apply-is-ignored.md) |
+| second clients 3 | fixed | [invalid-edit-hides-apply](invalid-edit-hides-apply.md) |
+| second clients 4 | fixed | [reader-reissued-before-first-round](reader-reissued-before-first-round.md) |
+| second clients 5 | fixed | [transform-survives-other-logs](transform-survives-other-logs.md) |
+| second clients 6 | fixed | [follower-skips-reused-rounds](follower-skips-reused-rounds.md) |
+| second clients 7 | fixed | [adapter-change-drops-centering](adapter-change-drops-centering.md) |
 | second operator 1 | fixed | [unlogged-revocation-blocks-restore](unlogged-revocation-blocks-restore.md) |
 | second operator 2 | fixed | [full-disk-skips-api-certificate](full-disk-skips-api-certificate.md) |
 | second operator 3 | fixed | [thread-start-hangs](thread-start-hangs.md) |
@@ -144,7 +152,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | second operator 5 | fixed | [interrupted-authority-blocks-certification](interrupted-authority-blocks-certification.md) |
 | second operator 6 | fixed | [full-restored-disk-blames-sites](full-restored-disk-blames-sites.md) |
 | second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
-| known 1 | fixed | [disks-before-first-sites-fork](disks-before-first-sites-fork.md) |
+| known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
 | known 3 | open | [disks-before-a-discontinuity](disks-before-a-discontinuity.md) |
 | known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
@@ -155,7 +163,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 9 | fixed | [rollback-drops-saved-deltas](rollback-drops-saved-deltas.md) |
 | known 10 | open | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
 | known 11 | open | [trust-disk-loses-deltas](trust-disk-loses-deltas.md) |
-| known 12 | open: it needs Byzantine consensus |  |
+| known 12 | open | [host-omits-saved-delta](host-omits-saved-delta.md) |
 | known 13 | open | [restore-limits](restore-limits.md) |
 | known 14 | open | [audit-sampling](audit-sampling.md) |
 | known 15 | open | [audit-sampling](audit-sampling.md) |
@@ -221,6 +229,19 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 75 | open | [changed-tests-0.5.0](../changed-tests-0.5.0.md) |
 | known 76 | open | [case-scripts](../case-scripts.md) |
 | known 77 | open |  |
-| A lead, or found during a fix | open | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
-| A lead, or found during a fix | fixed | [other-logs-change-stored-sides](other-logs-change-stored-sides.md) |
-| A lead, or found during a fix | fixed | [trial-restore-deletes-archive](trial-restore-deletes-archive.md) |
+| A lead, or a find in or during a fix | open | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
+| A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
+| A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |
+| A lead, or a find in or during a fix | fixed | [clock-column-stops-upgraded-site](clock-column-stops-upgraded-site.md) |
+| A lead, or a find in or during a fix | fixed | [first-episode-decides-clocks](first-episode-decides-clocks.md) |
+| A lead, or a find in or during a fix | fixed | [glob-matches-parent-directory](glob-matches-parent-directory.md) |
+| A lead, or a find in or during a fix | fixed | [growth-drops-best-weights](growth-drops-best-weights.md) |
+| A lead, or a find in or during a fix | fixed | [invented-frame-rate](invented-frame-rate.md) |
+| A lead, or a find in or during a fix | fixed in part | [late-key-set-replaces-data-key](late-key-set-replaces-data-key.md) |
+| A lead, or a find in or during a fix | fixed | [letter-t-read-as-time](letter-t-read-as-time.md) |
+| A lead, or a find in or during a fix | fixed | [other-logs-change-stored-sides](other-logs-change-stored-sides.md) |
+| A lead, or a find in or during a fix | fixed | [read-only-administrator-hides-log](read-only-administrator-hides-log.md) |
+| A lead, or a find in or during a fix | fixed | [replacement-in-recovery-keeps-key](replacement-in-recovery-keeps-key.md) |
+| A lead, or a find in or during a fix | fixed | [trial-restore-deletes-archive](trial-restore-deletes-archive.md) |
+| A lead, or a find in or during a fix | fixed | [upgrade-check-passes-old-nodes](upgrade-check-passes-old-nodes.md) |
+| A lead, or a find in or during a fix | fixed | [wrong-archive-discards-share](wrong-archive-discards-share.md) |

@@ -1,0 +1,37 @@
+# Leads from testing 0.5.0 and its fixes
+
+Models that wrote none of the code named these. Each comes from reading, unless it says that it was seen. None has a test or a fix yet.
+
+## Possible losses and wrong answers
+
+- One flipped bit in a single node's newest update, and a restart, made the round `round_lost` and deleted its intact report and deltas. Seen once, on 0.5.0. Losing the roster of the last ended round discards that round too; seen in a test.
+- The refusal of [a late forked key set](late-key-set-replaces-data-key.md) needs the nodes' confirmed log. Such a chain is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
+- `merge_chains` can lower the region threshold to 1 without `--allow-one-region`, if the outdated copy has one node and trial restores have raised its number.
+- `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
+- A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
+- A revert's fallback to an ancestor, and the recovery, do not compare the archive's markers. Backups accept a majority without a piece as absent.
+- In a pool of one region, an aborted round seems to charge earlier audit offenses.
+- `TorchWorldModel` checks neither shapes nor finiteness, so actions of width 1 would broadcast. A failing tuned export is only logged, so its file can stay old.
+- A counter, or a dataset of times, with an arbitrary name is not recognized.
+
+## Possible outages
+
+- A reference delta whose pieces decode to another hash is never proven absent, so its round waits for a revocation and an abort.
+- A removal of nodes without room cannot be cancelled once the nodes drain, and its pending step never names the full disks. Seen once.
+- `replace-node`, killed during its revocation, cannot be repeated with the same output directory.
+- 2,000 stored changes with long targets may exceed a snapshot's transaction.
+- A balancer that hashes the source address returns a site to a hung node on every connection.
+- After `pool revert` to a much older revision, the sites object until they regain their lowest error.
+- While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
+
+## Access and messages
+
+- A restore's new administrator causes no event and no change of readers. Any member's `PUT /v1/trust` becomes the actor of `keys_changed`.
+- A revoked node key, with a member's key, can restart an adoption with headers. A reinstated site reads rounds that had open deltas without an approval.
+- With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
+- `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.
+
+## Not tried
+
+Expired certificates, cgroup memory limits, a site that uploads wrong weights in a recovery, power loss, `finetune`, `full` and `large` with restores, Amazon S3 and role credentials, `/ready` during node changes,
+and concurrent repair with an archive or nearly full disks.
