@@ -18,7 +18,7 @@ None was measured against another; they differ in what they can miss.
 
 A round is reported once it has been overdue for 10 s, which is twice a failover.
 
-- **An opening** is due at the latest of: the end of the interval, the end of the previous round, and the end of a pause. A new pool that has not reached its quorum has no due round.
+- **An opening** is due at the latest of: the end of the interval, the end of the previous round, the end of a pause, and the last change of the configuration. A new pool that has not reached its quorum has no due round.
 - **An end** is due at the earliest of: the end of the round's budget, in round time; the publication's budget after the last verdict; the deadline, while the round's clock stands still or its inputs are not loaded; and the close, while a second region is missing.
 
 The cause names no site. A node's error message may, so it is a separate `detail` that only administrators and auditors get.
@@ -26,4 +26,4 @@ The cause names no site. A node's error message may, so it is a separate `detail
 ## Cost
 
 Nothing is stored, and no task runs. Sites poll `/v1/progress` in place of `/v1/capacity`, so they send no more requests. An API worker asks its core worker once more in 5 s.
-A node whose core worker does not answer reports no stall; it shows as unavailable, and the other nodes report.
+A node whose core worker does not answer, or whose copy of the state may be outdated, reports no stall; it shows as unavailable, and the other nodes report.

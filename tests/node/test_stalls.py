@@ -5,7 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from coframe.node.rounds.stalls import UNKNOWN_CAUSE, StallFinder
+from coframe.node.rounds.opener import Opener
+from coframe.node.rounds.stalls import STALL_GRACE_S, UNKNOWN_CAUSE, StallFinder
 from coframe.protocol.round_budget import RoundBudget
 
 BUDGET = RoundBudget(600_000, 0, 60_000, 15_000, 15_000)
@@ -19,7 +20,7 @@ def build_finder(phase: str, age_s: float = 100, clock_s: float = 100, overdue_s
         Mock(trust_root=Mock(region_threshold=1)),
         Mock(),
         Mock(state=state, round_age_s=age_s, state_age_s=age_s),
-        Mock(node_index=0, majority=1, get_available_nodes=lambda: {0: Mock()}),
+        Mock(node_index=0, majority=1, get_available_nodes=lambda: {0: Mock(is_stalled=False)}),
         Mock(active=Mock(record=record, clock=clock, timer=Mock(budget=BUDGET), table=Mock(pending=[]))),
         Mock(measure_overdue_time=AsyncMock(return_value=overdue_s), unmet_condition=None, damage=None),
         Mock(director=None),
@@ -63,6 +64,19 @@ async def test_stopped_clock_is_a_stall_after_the_deadline():
     assert "its clock stands still" in (await finder.find_stall()).cause
 
 
+@pytest.mark.parametrize(
+    ("is_stalled", "has_stall"),
+    [({1: False, 2: False}, False), ({0: True, 1: False, 2: False}, False), ({0: True, 1: True, 2: False}, True)],
+    ids=["unavailable", "stalled_minority", "stalled_majority"],
+)
+async def test_node_that_may_miss_the_others_rounds_reports_no_stall(is_stalled, has_stall):
+    finder = build_finder("open", age_s=700)
+    finder.follower.active.clock.running_at -= 600
+    finder.peers.majority = 2
+    finder.peers.get_available_nodes = lambda: {index: Mock(is_stalled=value) for index, value in is_stalled.items()}
+    assert (await finder.find_stall() is not None) == has_stall
+
+
 async def test_round_without_inputs_is_a_stall_after_the_deadline():
     finder = build_finder("open", age_s=700)
     finder.follower.active = None
@@ -73,3 +87,16 @@ async def test_deltas_without_verdicts_are_counted_after_the_budget():
     finder = build_finder("closed", 800, 800)
     finder.follower.active.table.pending = ["north", "south"]
     assert "no verdict for 2 of its deltas" in (await finder.find_stall()).cause
+
+
+async def test_opening_is_due_from_the_change_that_shortens_the_interval():
+    async def watch_settings():
+        yield 0, [Mock(last_round=None, config="900 s")]
+        opener._allowed_at -= 800
+        yield 1, [Mock(last_round=None, config="60 s")]
+
+    records = Mock(get_config=AsyncMock(return_value=Mock(rounds=Mock(interval_ms=60_000))))
+    view = Mock(state=Mock(phase="ended", round_number=7), round_age_s=800)
+    opener = Opener(Mock(), Mock(watch_settings=watch_settings), view, records, Mock(), Mock(), Mock(), Mock())
+    await opener._follow_settings()
+    assert await opener.measure_overdue_time() < STALL_GRACE_S

@@ -13,7 +13,7 @@ from coframe.client.credentials import load_credentials
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.signatures import SigningKey
 from coframe.site import enrollment
-from coframe.site.declaration import load_settings
+from coframe.site.declaration import list_changes, load_settings, read_settings_versions
 from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME, rotate_key
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
@@ -119,3 +119,21 @@ def test_new_key_is_not_in_an_earlier_copy_of_the_directory(live_pool, tmp_path,
     else:
         invoke_command("site", "rotate-key", "-d", directory)
     assert get_accepted_key(live_pool, directory) not in (current.key.public_key, unused.key.public_key)
+
+
+@pytest.mark.parametrize("has_other_logs", [False, True])
+def test_repeated_join_keeps_the_settings_that_its_options_omit(live_pool, tmp_path, logs_path, has_other_logs):
+    directory = tmp_path / "site"
+    arguments = "site", "join", enroll_site(live_pool, tmp_path), "-d", directory, "--min-transition-count=0"
+    invoke_command(*arguments, "--data", logs_path, "--episodes=demo_1")
+    text = (
+        (path := directory / "site.toml").read_text().replace("[network]", '[network]\nproxy = ""\nupload_mbit_s = 20')
+    )
+    path.write_text(f'{text}readers = ["admin"]\n')
+    invoke_command("site", "apply", "-d", directory)
+    expected = load_settings(directory)
+    path.unlink()
+    data = shutil.copy(logs_path, tmp_path / "other.hdf5") if has_other_logs else logs_path
+    invoke_command(*arguments, "--data", data)
+    assert load_settings(directory) == expected
+    assert [change.key for change in list_changes(read_settings_versions(directory))] == ["data"] * has_other_logs

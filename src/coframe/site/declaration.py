@@ -90,9 +90,13 @@ def build_manifest_table(directory: Path, manifest: Manifest) -> Table:
     )
 
 
-def restore_missing_settings(directory: Path, manifest: Manifest) -> None:
-    restore_settings_file(directory, build_manifest_table(directory, manifest))
-    if manifest.network is None:
+def restore_missing_settings(directory: Path, manifest: Manifest, edits: Table | None = None) -> None:
+    """``edits`` replaces single keys, also within a table. Like any edit of the file, it is not committed."""
+    table, edits = build_manifest_table(directory, manifest), edits or {}
+    for key, value in edits.items():
+        table[key] = table.get(key, {}) | value if isinstance(value, dict) else value
+    restore_settings_file(directory, table)
+    if manifest.network is None and "network" not in edits:
         logger.warning("add the credentials to `proxy`", path=str(directory / SETTINGS_FILE_NAME))
 
 

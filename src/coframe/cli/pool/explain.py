@@ -158,7 +158,8 @@ def _print_explanation(explanation: Explanation) -> None:
         columns = ["Site", ">Effect", ">Weight", ">1-step", ">5-step", ">Rotation", ">Residual", ">Norm", ">Growth"]
         print_table(columns, accepted_rows, f"Accepted: outliers first, then by {explanation.effect_method} effect")
     if fill_rows := [(site, format_number(weight)) for site, weight in explanation.fill_weights.items()]:
-        print_table(["Site", ">Weight"], fill_rows, "Earlier deltas, combined again to keep the shares steady")
+        click.echo("Earlier deltas, combined again to keep the shares steady")  # A title wraps at the table's width.
+        print_table(["Site", ">Weight"], fill_rows)
     rows = [
         (item.site, item.reason or item.outcome, item.message)
         for item in explanation.contributions

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import click
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from coframe.cli.client import run_with_options
 from coframe.cli.log_options import build_log_options
@@ -21,8 +21,10 @@ from coframe.model.frame_encoder import EncoderError
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.members import Role
 from coframe.site.declaration import (
+    Table,
     commit_manifest,
     commit_other_settings,
+    describe_unapplied_changes,
     load_settings,
     pin_disclosure_policy,
     read_settings_versions,
@@ -39,7 +41,9 @@ from coframe.site.inspection import describe_revision_disclosure
 from coframe.site.invitations import load_invitation
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
 from coframe.site.settings import (
+    SiteSettings,
     format_initial_settings,
+    format_sources,
     make_data_path_absolute,
     write_settings_file,
 )
@@ -66,6 +70,19 @@ def _commit_declaration(directory: Path, manifest: Manifest, source: LogSource |
     return read_manifest(directory)
 
 
+def _build_edits(
+    settings: SiteSettings, data: tuple[Path, ...], options: LogOptions, proxy: str | None, min_count: int | None
+) -> Table:
+    """Return the keys of ``site.toml`` that the command's options set."""
+    edits = {
+        "data": format_sources([*map(make_data_path_absolute, data)]),
+        "logs": {key: value for key, value in asdict(options).items() if value != getattr(settings.logs, key)},
+        "network": None if proxy is None else {"proxy": proxy},
+        "disclosure": None if min_count is None else {"min_transition_count": min_count},
+    }
+    return {key: value for key, value in edits.items() if value}
+
+
 def redeem_invitation(
     invitation_path: Path,
     directory: Path,
@@ -76,8 +93,12 @@ def redeem_invitation(
     **log_arguments: Any,
 ) -> None:
     invitation, settings_path = load_invitation(invitation_path), directory / SETTINGS_FILE_NAME
-    options = build_log_options(log_arguments)
-    has_options = (data, proxy, min_transition_count, options) != ((), None, None, LogOptions())
+    has_options = (data, proxy, min_transition_count, build_log_options(log_arguments)) != (
+        (),
+        None,
+        None,
+        LogOptions(),
+    )
     if has_options and settings_path.exists():
         raise ConfigError(
             f"{settings_path} exists; set the logs, the proxy and min_transition_count there instead of on the "
@@ -85,11 +106,11 @@ def redeem_invitation(
         )
     read_state(directory)  # Refuses a state.json that is not Coframe's.
     settings, logs = load_site_settings(directory, None), None
-    policy = settings.disclosure
+    policy, options = settings.disclosure, build_log_options(log_arguments, settings.logs)
+    edits = _build_edits(settings, data, options, proxy, min_transition_count)
     if min_transition_count is not None:
         policy = replace(policy, min_transition_count=min_transition_count)
-    # A repeated join keeps the manifest, unless its options replace a missing site.toml.
-    manifest = read_manifest(directory)
+    manifest = read_manifest(directory)  # A repeated join keeps it.
     if data:
         # An error here leaves the invitation unused.
         settings = replace(settings, data=tuple(map(make_data_path_absolute, data)), logs=options)
@@ -118,8 +139,10 @@ def redeem_invitation(
     if terms is not None:
         pin_disclosure_policy(directory, policy, terms)
     stored, is_declared = read_manifest(directory), False
-    if not settings_path.exists() and stored.declaration is not None and not has_options:
-        restore_missing_settings(directory, stored)
+    if not settings_path.exists() and stored.declaration is not None:
+        restore_missing_settings(directory, stored, edits)
+        if difference := describe_unapplied_changes(directory, read_settings_versions(directory)):
+            click.echo(f"warning: {difference}", err=True)
     elif not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
         options, is_declared = source.logs.options if source else options, True
         limits = stored.pins.limits or PinnedLimits()

@@ -72,7 +72,7 @@ class Opener:
         self._sites: dict[str, Member] = {}
         self._organization_count = 0
         self._blocking_cause: str | None = None
-        self._allowed_at = time.monotonic()  # When ``last_round``, or a new pool's members, last changed.
+        self._allowed_at = time.monotonic()  # When the schedule, or a new pool's members, last changed.
         self.unmet_condition: str | None = None  # Why ``is_due`` last returned False, unless for the schedule.
         self.damage: str | None = None  # As ``open_round`` last found it.
 
@@ -87,9 +87,10 @@ class Opener:
 
     async def _follow_settings(self) -> None:
         async for _, values in self._ledger.watch_settings():
-            if values and self._settings is not None and values[-1].last_round != self._settings.last_round:
+            old, new = self._settings, values[-1] if values else self._settings
+            if old is not None and new is not None and (old.last_round, old.config) != (new.last_round, new.config):
                 self._allowed_at = time.monotonic()
-            self._settings = values[-1] if values else self._settings
+            self._settings = new
             self._notify()
 
     async def _follow_members(self) -> None:

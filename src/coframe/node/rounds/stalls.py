@@ -40,6 +40,8 @@ class StallFinder(NamedTuple):
 
     async def find_stall(self) -> Stall | None:
         opening_overdue_s = await self.opener.measure_overdue_time()
+        if self._has_outdated_view():
+            return None
         state, active = self.view.state, self.follower.active
         if state.phase == "ended":
             if (overdue_s := min(opening_overdue_s, self.view.state_age_s)) < STALL_GRACE_S:
@@ -49,6 +51,13 @@ class StallFinder(NamedTuple):
         if (overdue_s := self._measure_overdue_end(active)) < STALL_GRACE_S:
             return None
         return Stall(state.round_number, "end", int(overdue_s), *self._find_ending_cause(active))
+
+    def _has_outdated_view(self) -> bool:
+        """Return whether the other nodes may run rounds that this one does not see."""
+        available = self.peers.get_available_nodes()
+        if (own := available.get(self.peers.node_index)) is None:
+            return True
+        return own.is_stalled and sum(not item.is_stalled for item in available.values()) >= self.peers.majority
 
     def _measure_overdue_end(self, active: ActiveRound | None) -> float:
         """Return the seconds since the round had to end. A resumed outage does not count: it moves the schedule."""
