@@ -13,6 +13,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - In a pool of one region, an aborted round seems to charge earlier audit offenses.
 - `TorchWorldModel` checks neither shapes nor finiteness, so actions of width 1 would broadcast. A failing tuned export is only logged, so its file can stay old.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
+- In sampled logs, a `held_out` pattern that names a symbolic link matches nothing if the link's target is listed first. The site says so, and trains on those episodes.
 
 ## Possible outages
 
@@ -22,12 +23,18 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - 2,000 stored changes with long targets may exceed a snapshot's transaction.
 - A balancer that hashes the source address returns a site to a hung node on every connection.
 - After `pool revert` to a much older revision, the sites object until they regain their lowest error.
+- After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
+- While no successor set is appointed, an opening can wait for retired witnesses although `reconcile` reports a serving pool.
+- HDF5 logs with another sensor's repeated stamps, or float32 Unix times, are left out until `frames_at_nominal_rate`. 10-bit gray LeRobot video is refused with no override.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
 
 ## Access and messages
 
 - A restore's new administrator causes no event and no change of readers. Any member's `PUT /v1/trust` becomes the actor of `keys_changed`.
 - A revoked node key, with a member's key, can restart an adoption with headers. A reinstated site reads rounds that had open deltas without an approval.
+- An auditor has no manifest, so without `site.toml` it bypasses its proxy. `site apply --json` accepts a reissued reader without listing it.
+- A core worker that restarts every few seconds resets the overdue time. A publication of over 25 s is a stall, even early in the interval.
+- `pool reconcile` with read-only credentials fails on the root key's lock file during a recovery. Seen once.
 - With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
 - `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.
 

@@ -80,7 +80,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | site 3 | fixed | [long-bags-leave-one-episode-in-batch](long-bags-leave-one-episode-in-batch.md) |
 | site 4 | fixed | [frequent-rescans-freeze-batch](frequent-rescans-freeze-batch.md) |
 | site 5 | fixed | [partial-download-refused](partial-download-refused.md) |
-| site 6 | fixed | [missing-settings-bypass-proxy](missing-settings-bypass-proxy.md) |
+| site 6 | fixed | [missing-settings-bypass-proxy](missing-settings-bypass-proxy.md), [repeated-join-drops-settings](repeated-join-drops-settings.md) |
 | site 7 | fixed | [store-outage-keeps-deleted-recordings](store-outage-keeps-deleted-recordings.md) |
 | site 8 | fixed | [rescan-misses-deleted-episodes](rescan-misses-deleted-episodes.md) |
 | site 9 | fixed | [removed-episode-keeps-unit-ambiguous](removed-episode-keeps-unit-ambiguous.md) |
@@ -136,6 +136,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | review 13 | fixed | [key-follower-is-unsupervised](key-follower-is-unsupervised.md) |
 | review 14 | fixed | [hung-worker-never-restarted](hung-worker-never-restarted.md) |
 | review 15 | fixed | [trust-lock-blocks-site](trust-lock-blocks-site.md) |
+| second core 1 | fixed | [read-error-drops-answered-deltas](read-error-drops-answered-deltas.md) |
 | second core 2 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
 | second core 3 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
 | second clients 1 | fixed | [sites-stay-on-hung-node](sites-stay-on-hung-node.md) |
@@ -233,6 +234,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-stops-upgraded-site](clock-column-stops-upgraded-site.md) |
+| A lead, or a find in or during a fix | fixed | [false-stall-reports](false-stall-reports.md) |
 | A lead, or a find in or during a fix | fixed | [first-episode-decides-clocks](first-episode-decides-clocks.md) |
 | A lead, or a find in or during a fix | fixed | [glob-matches-parent-directory](glob-matches-parent-directory.md) |
 | A lead, or a find in or during a fix | fixed | [growth-drops-best-weights](growth-drops-best-weights.md) |
