@@ -13,7 +13,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - In a pool of one region, an aborted round seems to charge earlier audit offenses.
 - `TorchWorldModel` checks neither shapes nor finiteness, so actions of width 1 would broadcast. A failing tuned export is only logged, so its file can stay old.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
-- In sampled logs, a `held_out` pattern that names a symbolic link matches nothing if the link's target is listed first. The site says so, and trains on those episodes.
+- In sampled logs, a `held_out` pattern that names a symbolic link with a wildcard matches nothing if the link's target is listed first. The site says so, and trains on those episodes.
 
 ## Possible outages
 

@@ -238,6 +238,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [first-episode-decides-clocks](first-episode-decides-clocks.md) |
 | A lead, or a find in or during a fix | fixed | [glob-matches-parent-directory](glob-matches-parent-directory.md) |
 | A lead, or a find in or during a fix | fixed | [growth-drops-best-weights](growth-drops-best-weights.md) |
+| A lead, or a find in or during a fix | fixed | [held-out-link-names-nothing](held-out-link-names-nothing.md) |
 | A lead, or a find in or during a fix | fixed | [invented-frame-rate](invented-frame-rate.md) |
 | A lead, or a find in or during a fix | fixed in part | [late-key-set-replaces-data-key](late-key-set-replaces-data-key.md) |
 | A lead, or a find in or during a fix | fixed | [letter-t-read-as-time](letter-t-read-as-time.md) |

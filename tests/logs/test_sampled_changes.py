@@ -123,6 +123,15 @@ def test_pattern_names_a_directory_that_is_listed_under_a_link(tmp_path, logs_di
         assert source.held_out_episode_count == 8
 
 
+@pytest.mark.parametrize("pattern", ["validation", "validation/*.hdf5"])
+def test_pattern_names_a_link_that_is_listed_after_its_target(tmp_path, logs_directory, monkeypatch, pattern):
+    write_files(logs_directory / "test", range(1000, 1008))
+    (logs_directory / "validation").symlink_to("test")
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=LogOptions(held_out=(pattern,))) as source:
+        assert source.held_out_episode_count == 8
+
+
 def test_glob_pattern_does_not_match_a_directory_above_the_source(tmp_path, logs_directory, monkeypatch):
     write_files(logs_directory / "logs_2027", range(1000, 1008))
     options, named_frames = LogOptions(held_out=("logs*",)), read_frames(logs_directory / "logs_2027")

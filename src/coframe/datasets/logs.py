@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from coframe.datasets.discovery import Findings
 from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
 from coframe.datasets.listing import Listing
-from coframe.datasets.named_entries import resolve_links
+from coframe.datasets.named_entries import list_pattern_forms, resolve_links
 from coframe.datasets.naming import find_counterparts
 from coframe.datasets.options import LogOptions
 from coframe.datasets.reader import Columns, Frame, LogError, Values, Vectors, require_store
@@ -155,7 +155,7 @@ class Logs:
         A pattern matches an episode's name, RECORDING/NAME, or the path of the recording or of a directory above it,
         as listed or without symbolic links.
         """
-        indices = {str(pattern): list[int]() for pattern in patterns}
+        indices, list_forms = {str(pattern): list[int]() for pattern in patterns}, cache(list_pattern_forms)
         for index, episode in enumerate(self.episodes if patterns else ()):
             source = self.listing.find_source(listed_path := parse_source(episode.path))
             episode_names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # Also that of a whole bag.
@@ -167,7 +167,7 @@ class Logs:
                 paths = [recording, *recording.parents[:-1], *(recording / name for name in episode_names)]
                 names |= {str(root / item) for item in paths for root in (Path(), source.absolute())}
             for pattern, named_indices in indices.items():
-                if any(is_match(name, pattern.rstrip("/")) for name in names):
+                if any(is_match(name, form) for form in list_forms(pattern, source) for name in names):
                     named_indices.append(index)
         return indices, sorted(pattern for pattern, named_indices in indices.items() if not named_indices)
 

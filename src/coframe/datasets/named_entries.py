@@ -1,6 +1,7 @@
 """Finds the entries of a catalog that the patterns of `held_out` name. No recording is opened."""
 
 import fnmatch
+import glob
 import os
 import re
 from collections import defaultdict
@@ -45,6 +46,16 @@ def resolve_links(source: Path, path: Path) -> Path:
     return source / real_path.relative_to(real_source) if real_path.is_relative_to(real_source) else real_path
 
 
+def list_pattern_forms(pattern: str, source: Path) -> list[str]:
+    """Return `pattern`, and also its form without the links before its first wildcard, which a listing may skip."""
+    literal = re.sub(r"/?[^/]*[*?\[].*", "", pattern := pattern.rstrip("/"))
+    if not literal or isinstance(source, StorePath):
+        return [pattern]
+    if (target := resolve_links(source, source / literal)) == source / literal:
+        return [pattern]
+    return [pattern, glob.escape(str(target.absolute())) + pattern.removeprefix(literal)]
+
+
 def _iterate_paths(source: Path, page: Page) -> Iterator[tuple[int, str]]:
     """Yield each entry's index with its absolute path, and again with the resolved path if a directory is a link."""
 
@@ -61,14 +72,18 @@ def _iterate_paths(source: Path, page: Page) -> Iterator[tuple[int, str]]:
 
 def find_named_entries(pages: Sequence[tuple[Path, Page]], patterns: Sequence[str]) -> dict[str, NamedEntries]:
     @lru_cache(1)
-    def compile_expressions(root: str) -> tuple[re.Pattern[str], list[list[re.Pattern[str]]]]:
-        pairs = [[*map(re.compile, _build_expressions(pattern, root))] for pattern in patterns]
+    def compile_expressions(root: Path) -> tuple[re.Pattern[str], list[list[re.Pattern[str]]]]:
+        pairs = []
+        for pattern in patterns:
+            expressions = [_build_expressions(form, str(root)) for form in list_pattern_forms(pattern, root)]
+            pairs.append([re.compile("|".join(alternatives)) for alternatives in zip(*expressions, strict=True)])
         return re.compile("|".join(item.pattern for pair in pairs for item in pair)), pairs
 
     named = {pattern: NamedEntries(defaultdict(list), defaultdict(list)) for pattern in patterns}
     for page_index, (source, page) in enumerate(pages if patterns else ()):
         is_recording = len(page.entries) == 1 and page.decode_names() == [""]
-        any_pattern, pairs = compile_expressions(str(source.absolute().parent if is_recording else source.absolute()))
+        root = source.absolute().parent if is_recording else source.absolute()
+        any_pattern, pairs = compile_expressions(root)
         for index, path in (item for item in _iterate_paths(source, page) if any_pattern.match(item[1])):
             for entries, (whole, container) in zip(named.values(), pairs, strict=True):
                 if (is_whole := whole.match(path)) or container.match(path):
