@@ -242,6 +242,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [invented-frame-rate](invented-frame-rate.md) |
 | A lead, or a find in or during a fix | fixed in part | [late-key-set-replaces-data-key](late-key-set-replaces-data-key.md) |
 | A lead, or a find in or during a fix | fixed | [letter-t-read-as-time](letter-t-read-as-time.md) |
+| A lead, or a find in or during a fix | open | [link-in-held-out-directory](link-in-held-out-directory.md) |
 | A lead, or a find in or during a fix | fixed | [other-logs-change-stored-sides](other-logs-change-stored-sides.md) |
 | A lead, or a find in or during a fix | fixed | [read-only-administrator-hides-log](read-only-administrator-hides-log.md) |
 | A lead, or a find in or during a fix | fixed | [replacement-in-recovery-keeps-key](replacement-in-recovery-keeps-key.md) |

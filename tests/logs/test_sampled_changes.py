@@ -132,6 +132,29 @@ def test_pattern_names_a_link_that_is_listed_after_its_target(tmp_path, logs_dir
         assert source.held_out_episode_count == 8
 
 
+@pytest.mark.parametrize("pattern", ["validation", "validation/*.hdf5"])
+def test_pattern_names_a_second_link_to_a_directory_outside_the_source(tmp_path, logs_directory, monkeypatch, pattern):
+    write_files(tmp_path / "volume", range(1000, 1008))
+    for name in ("latest", "validation"):
+        (logs_directory / name).symlink_to(tmp_path / "volume")
+    lower_limits(monkeypatch)
+    with open_source(tmp_path, logs=LogOptions(held_out=(pattern,))) as source:
+        assert source.held_out_episode_count == 8
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="link-in-held-out-directory: a directory that is listed under another path is trained on",
+)
+def test_pattern_names_the_target_of_a_link_in_its_directory(tmp_path):
+    for index, name in enumerate(("day1", "day2", "validation/day3")):
+        write_random_logs(tmp_path / f"logs/{name}/demos.hdf5", 1, FRAME_COUNT, index)
+    (tmp_path / "logs/validation/day1").symlink_to("../day1")
+    training_frames, _ = read_sides(tmp_path, logs=LogOptions(held_out=("validation",)))
+    assert training_frames == read_frames(tmp_path / "logs/day2")
+
+
 def test_glob_pattern_does_not_match_a_directory_above_the_source(tmp_path, logs_directory, monkeypatch):
     write_files(logs_directory / "logs_2027", range(1000, 1008))
     options, named_frames = LogOptions(held_out=("logs*",)), read_frames(logs_directory / "logs_2027")

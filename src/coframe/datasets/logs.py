@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 from functools import cache, partial
+from itertools import chain, product, starmap
 from pathlib import Path
 from typing import NamedTuple
 
@@ -159,15 +160,17 @@ class Logs:
         for index, episode in enumerate(self.episodes if patterns else ()):
             source = self.listing.find_source(listed_path := parse_source(episode.path))
             episode_names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # Also that of a whole bag.
-            names = set(episode_names)
-            for path in (
-                path for path in {listed_path, resolve_links(source, listed_path)} if path.is_relative_to(source)
-            ):
+            names, target_names = set(episode_names), set[str]()
+            for path in {listed_path, resolve_links(source, listed_path)}:
+                if not path.is_relative_to(source):  # Only a resolved pattern is compared with such a target.
+                    target_names = {*map(str, (path, *path.parents, *(path / name for name in episode_names)))}
+                    continue
                 recording = Path(source.absolute().name if path == source else path.relative_to(source))
                 paths = [recording, *recording.parents[:-1], *(recording / name for name in episode_names)]
                 names |= {str(root / item) for item in paths for root in (Path(), source.absolute())}
             for pattern, named_indices in indices.items():
-                if any(is_match(name, form) for form in list_forms(pattern, source) for name in names):
+                forms = list_forms(pattern, source)
+                if any(starmap(is_match, chain(product(names, forms), product(target_names, forms[1:])))):
                     named_indices.append(index)
         return indices, sorted(pattern for pattern, named_indices in indices.items() if not named_indices)
 
