@@ -75,5 +75,5 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
         await _read_roster(source, base_report),
         [signed.message for signed in await source.list_error_reports()],
         config.gates.regression_limit / Q16_ONE,
-        base.version,
+        base_config.version,  # The header of a genesis always has version 1.
     )

@@ -456,7 +456,8 @@ async def _summarize_last_round(
     base = (
         await _find_record(context.ledger.get_revision(report.record.base_revision)) if has_own_base(report) else None
     )
-    summary, head = summarize_round(report, contributions, base.version if base else None), state.head
+    base_config = await _find_record(context.records.get_config(base.config)) if base else None
+    summary, head = summarize_round(report, contributions, base_config.version if base_config else None), state.head
     if summary.skip_reason == Reason.ROUND_LOST and head.round_number == summary.round:  # Its report has no revision.
         return replace(summary, revision=head.number, base_revision=head.base_revision)
     return summary
