@@ -234,6 +234,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-stops-upgraded-site](clock-column-stops-upgraded-site.md) |
+| A lead, or a find in or during a fix | open | [coarse-time-column](coarse-time-column.md) |
 | A lead, or a find in or during a fix | fixed | [false-stall-reports](false-stall-reports.md) |
 | A lead, or a find in or during a fix | fixed | [first-episode-decides-clocks](first-episode-decides-clocks.md) |
 | A lead, or a find in or during a fix | fixed | [glob-matches-parent-directory](glob-matches-parent-directory.md) |

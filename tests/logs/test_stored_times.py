@@ -137,6 +137,22 @@ def test_repeated_time_costs_only_its_steps_and_a_placeholder_none(tmp_path, tim
     assert len(ClipReader(open_logs(tmp_path), (1, 2), Step(1, 0.05), 1).read_clip(1).windows) == 29 - lost_count
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, LogError),
+    reason="coarse-time-column: times with a lower resolution than the frame period cost steps",
+)
+def test_rounded_lerobot_times_cost_no_steps(tmp_path):
+    write_timed_episodes(tmp_path, ROWS / 20 // 0.09 * 0.09)  # Ticks of 90 ms.
+    assert len(ClipReader(open_logs(tmp_path), (1, 2), Step(1, 0.05), 1).read_clip(0).windows) == 29
+
+
+def test_nominal_rate_overrides_rounded_lerobot_times(tmp_path):
+    write_timed_episodes(tmp_path, ROWS / 20 // 0.09 * 0.09)
+    logs = open_logs(tmp_path, LogOptions(assume=("frames_at_nominal_rate",)))
+    assert len(ClipReader(logs, (1, 2), Step(1, 0.05), 1).read_clip(0).windows) == 29
+
+
 def test_decreasing_lerobot_times_name_the_remedy(tmp_path):
     write_timed_episodes(tmp_path, ROWS / 20, ROWS % 20 / 20)
     logs = open_logs(tmp_path)
