@@ -35,6 +35,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - An auditor has no manifest, so without `site.toml` it bypasses its proxy. `site apply --json` accepts a reissued reader without listing it.
 - A core worker that restarts every few seconds resets the overdue time. A publication of over 25 s is a stall, even early in the interval.
 - `pool reconcile` with read-only credentials fails on the root key's lock file during a recovery. Seen once.
+- A repeated `site join --data OTHER` with `sampling.source_weights` writes an invalid `site.toml`, with a clear error. Seen.
 - With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
 - `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.
 

@@ -1,6 +1,6 @@
 # A LeRobot time feature with a low resolution costs and mispairs steps
 
-**Open. Found by:** a model testing [the fix of repeated times](first-episode-decides-clocks.md). Release 0.5.0 ignored such features.
+**Found by:** a model testing [the fix of repeated times](first-episode-decides-clocks.md). Release 0.5.0 ignored such features.
 
 **How it shows.** A real episode of 221 frames at 30 fps got a feature `time`, and was read through the Python API.
 
@@ -12,8 +12,8 @@
 
 **Cause.** A repeated time counts as a stale frame, and the mean rate agrees with `fps`, so nothing is ambiguous.
 
-**Why it is open.** No fix was tried. A camera of 20 fps that is polled at 30 fps stores the same times as those ticks, and there they are right. Such an episode should be ambiguous, with both time assumptions.
+**Fix.** An episode in which over a tenth of the times repeat is ambiguous, with both time assumptions. Using the nominal rate unasked would be wrong for a camera of 20 fps that is polled at 30 fps, which stores the same times.
 
-**Workaround.** Add `frames_at_nominal_rate` to `assume`.
+**Test.** `tests/logs/test_stored_times.py::test_rounded_lerobot_times_are_ambiguous`
 
-**Test.** `tests/logs/test_stored_times.py::test_rounded_lerobot_times_cost_no_steps`, an expected failure.
+**Cost.** Such logs need a line in `assume`.

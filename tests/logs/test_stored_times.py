@@ -137,14 +137,12 @@ def test_repeated_time_costs_only_its_steps_and_a_placeholder_none(tmp_path, tim
     assert len(ClipReader(open_logs(tmp_path), (1, 2), Step(1, 0.05), 1).read_clip(1).windows) == 29 - lost_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, LogError),
-    reason="coarse-time-column: times with a lower resolution than the frame period cost steps",
-)
-def test_rounded_lerobot_times_cost_no_steps(tmp_path):
-    write_timed_episodes(tmp_path, ROWS / 20 // 0.09 * 0.09)  # Ticks of 90 ms.
-    assert len(ClipReader(open_logs(tmp_path), (1, 2), Step(1, 0.05), 1).read_clip(0).windows) == 29
+@pytest.mark.parametrize("start_s", [0, 1.7e9])
+def test_rounded_lerobot_times_are_ambiguous(tmp_path, start_s):
+    write_timed_episodes(tmp_path, start_s + ROWS / 20 // 0.09 * 0.09)  # Ticks of 90 ms.
+    assert list_offered_assumptions(tmp_path) == BOTH
+    logs = open_logs(tmp_path, LogOptions(assume=("frames_at_stored_times",)))
+    assert 0 < logs.frame_period_s < 0.1
 
 
 def test_nominal_rate_overrides_rounded_lerobot_times(tmp_path):

@@ -22,6 +22,8 @@ from coframe.datasets.row_times import NOMINAL_RATE, TIME_ASSUMPTIONS, TimeColum
 from coframe.datasets.tabular import ColumnMasks, join_columns
 
 _REPEATED_TIME_STEP_S = 1e-6  # Above the resolution of a Unix time in float64.
+_MAX_REPEAT_INTERVAL_S = 10 * _REPEATED_TIME_STEP_S  # With the rounding of a Unix time.
+_MAX_REPEAT_SHARE = 0.1
 _CACHED_FOOTER_COUNT = 4
 _CACHED_EPISODE_COUNT = 8  # One for each decoder thread. The held-out split reads an episode's rows several times.
 _IMAGES_PER_BATCH = 16
@@ -122,6 +124,13 @@ class EpisodeRows(NamedTuple):
     def describe_rate_conflict(self, fps: float, column: TimeColumn | None) -> str | None:
         """Deleted rows leave gaps in both the times and the frame indices, which are no conflict."""
         times, key = self.get_stored_times(fps, column), f"the column {column.key if column else 'timestamp'}"
+        # A clock with long ticks and a slow camera that is polled at `fps` store the same times.
+        if (
+            column
+            and len(times) > 2
+            and (share := np.mean(np.abs(np.diff(times)) < _MAX_REPEAT_INTERVAL_S)) > _MAX_REPEAT_SHARE
+        ):
+            return f"{share:.0%} of the timestamps in {key} repeat the previous one, at a nominal rate of {fps:.4g} fps"
         gapless_times = np.append(0, np.cumsum(np.diff(times) / np.diff(self.frame_indices)))
         return describe_rate_conflict(key, gapless_times, 1 / fps) and describe_rate_conflict(key, times, 1 / fps)
 
