@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin.key_changes import fetch_key_status
+from coframe.admin.key_changes import fetch_key_status, rotate_data_key
 from coframe.admin.pki import create_successor
 from coframe.admin.pool_directory import load_authorities
 from coframe.admin.root_key import RootKeyFile
@@ -30,13 +30,13 @@ from tests.support.commands import invoke_command
 
 
 @pytest.fixture
-async def pool(tmp_path: Path) -> AsyncIterator[KeyPool]:
+async def pool(request: pytest.FixtureRequest, tmp_path: Path) -> AsyncIterator[KeyPool]:
     """``backup`` and ``offline`` in ``tmp_path`` are from before the first round."""
-    async with KeyPool(tmp_path / "pool", 1, quorum=1, starts_witness=False) as pool:
+    async with KeyPool(tmp_path / "pool", getattr(request, "param", 1), quorum=1, starts_witness=False) as pool:
         await pool.start_nodes()
         await pool.add_site("a")
         await pool.run_command("backup", tmp_path / "backup")
-        shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data"))
+        shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data", "*.sock:0"))
         yield pool
 
 
@@ -168,6 +168,19 @@ async def test_key_set_that_a_member_sends_after_the_restore_replaces_no_data_ke
 
 async def test_root_that_a_member_sends_after_the_restore_replaces_no_data_key(pool, tmp_path):
     await send_refused_chain(pool, await restore_without_rotations(pool, tmp_path, "rotate-root-key"))
+    assert (await pool.run_round(2))[0].revision == 2
+
+
+@pytest.mark.parametrize("pool", [3], indirect=True)
+async def test_key_set_that_a_member_sends_to_an_uncertified_node_replaces_no_data_key(pool, tmp_path):
+    late_credentials = await restore_without_rotations(pool, tmp_path, *["rotate-data-key"] * 3)
+    await pool.run_command("revoke-node-key", "--node", 2)
+    expected = (await fetch_key_status(pool.administrator)).chain
+    late_credentials = late_credentials.with_node_urls((pool.cluster.settings.get_api_url(2),))
+    async with PoolClient(late_credentials, ClientOptions(retry_timeout_s=10)) as late_client:
+        with pytest.raises(CoframeError, match="holds a key set that the restore"):
+            await rotate_data_key(late_client, tmp_path / "late/root-key.json")
+    assert (await fetch_key_status(pool.administrator)).chain == expected
     assert (await pool.run_round(2))[0].revision == 2
 
 

@@ -19,9 +19,11 @@ from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import store_log
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
-from coframe.protocol.members import Member, PoolIdentity
+from coframe.protocol.members import Member, PoolIdentity, Role
+from coframe.protocol.pool_log import WitnessLog
 from coframe.protocol.signatures import SigningKey
 from coframe.site.invitations import Invitation
+from coframe.site.state import read_state
 from coframe.storage.async_locks import wait_for_file_lock
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
@@ -32,6 +34,13 @@ KEY_CHANGE_LOCK_FILE_NAME = ".coframe-key-change.lock"
 def _lock_key_change(directory: Path) -> AbstractAsyncContextManager[None]:
     """Give one process at a time ``credentials.next.json``, which can be the only copy of the member's key."""
     return wait_for_file_lock(directory / KEY_CHANGE_LOCK_FILE_NAME)
+
+
+def _read_stored_log(directory: Path, role: Role) -> WitnessLog | None:
+    """A site that has lost its log abstains, as its daemon does."""
+    if role not in LOG_FILE_NAMES:
+        return None
+    return LogFile(directory, role, role is Role.SITE and read_state(directory).has_had_log).read_log()
 
 
 async def join_pool(
@@ -58,7 +67,7 @@ async def join_pool(
             async with PoolClient(credentials, options) as client:
                 if credentials.identity.root_fingerprint is UNSET:  # The invitation precedes `pool upgrade`.
                     await client.update_trust_root()  # An unconfirmed root must leave the invitation unused.
-                log = LogFile(directory, invitation.role).read_log() if invitation.role in LOG_FILE_NAMES else None
+                log = _read_stored_log(directory, invitation.role)
                 member = await client.join_pool(invitation.token, bool(invitation.is_key_seed), log)
                 if check_pool is not None:
                     await check_pool(client)

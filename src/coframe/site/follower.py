@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Final, Self
+from typing import Any, Self
 
 import structlog
 from msgspec import UNSET
@@ -35,13 +35,12 @@ from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.evidence import Evidence, Violation, save_evidence
 from coframe.site.options import MIN_CACHE_SHARE, SiteOptions
 from coframe.site.recovery_data import supply_recovery_data
-from coframe.site.state import SiteStore
+from coframe.site.state import FIRST_LOG_VERSION, SiteStore
 from coframe.site.update_chain import find_update_chain
 from coframe.site.weights import WeightsFile
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, remove_obsolete_files
 
 BEST_WEIGHTS_COPY_COUNT = 32  # This many sites keep the best revision's weights, for a pool that loses its disks.
-FIRST_LOG_VERSION: Final = 5
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
 
 logger = structlog.get_logger()
@@ -83,9 +82,7 @@ class PoolFollower:
         self.options = options = options or SiteOptions()
         self.store = SiteStore(directory)
         self.pool = PoolClient(credentials, options.client)
-        head = self.store.state.head
-        has_had_log = head is not None and head.message.number > 0 and head.message.version >= FIRST_LOG_VERSION
-        log_file = LogFile(directory, Role.SITE, has_had_log)
+        log_file = LogFile(directory, Role.SITE, self.store.state.has_had_log)
         self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
         self.witness.on_conflict = self._save_log_conflict
         self.witness.load_credentials = partial(load_credentials, directory)

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 import structlog
@@ -50,6 +50,7 @@ DISCLOSURE_LIMIT_CODE = "disclosure_limit"
 LOCAL_ERROR_CODE = "local_error"
 UNCHECKED_CODE = "outcome_unavailable"
 LOCK_TIMEOUT_S = 0.2
+FIRST_LOG_VERSION: Final = 5
 _REMEDY = (
     "move it away once the pool's current round has ended and the site's last delta is 24 hours old, as that resets "
     "max_submissions_per_day"
@@ -86,6 +87,10 @@ class SiteState(Message, frozen=True):
     unchecked: tuple[PendingSubmission, ...] | UnsetType = UNSET  # Of ended rounds whose outcome was unavailable.
     record_epoch: Epoch | UnsetType = UNSET  # The pool served ``record`` in this epoch or a later one.
     discontinuities: tuple[AppliedDiscontinuity, ...] | UnsetType = UNSET
+
+    @property
+    def has_had_log(self) -> bool:
+        return self.head is not None and self.head.message.number > 0 and self.head.message.version >= FIRST_LOG_VERSION
 
 
 class HistoryEntry(Message, frozen=True):

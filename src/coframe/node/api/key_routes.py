@@ -36,7 +36,7 @@ async def put_chain(call: Call, member: Member | None) -> None:
     is_administrator = member is not None and member.role is Role.ADMINISTRATOR
     member_chains, log = call.context.member_chains, call.context.ledger.log
     # Such a chain lacks the data key of the nodes' own entries, which no recovery could then decrypt.
-    if was_certified and member_chains.is_competing(chain) and has_confirmed_log(await log.refresh()):
+    if member_chains.is_competing(chain) and has_confirmed_log(await log.refresh()):
         await member_chains.record_chain(chain, call.public_key)
         raise RefusalError(Reason.CONFLICT, LATE_CHAIN_NOTICE)
     try:
