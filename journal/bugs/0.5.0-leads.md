@@ -26,6 +26,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
 - While no successor set is appointed, an opening can wait for retired witnesses although `reconcile` reports a serving pool.
 - HDF5 logs with another sensor's repeated stamps, or float32 Unix times, are left out until `frames_at_nominal_rate`. 10-bit gray LeRobot video is refused with no override.
+- During a recovery, `reconcile` with a root key file that holds the competing chain may be refused before it can merge. A join that is interrupted after it has stored the log may be unable to answer a recovery.
+- After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
 
 ## Access and messages

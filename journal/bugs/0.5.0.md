@@ -234,13 +234,14 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-stops-upgraded-site](clock-column-stops-upgraded-site.md) |
-| A lead, or a find in or during a fix | open | [coarse-time-column](coarse-time-column.md) |
+| A lead, or a find in or during a fix | fixed | [coarse-time-column](coarse-time-column.md) |
 | A lead, or a find in or during a fix | fixed | [false-stall-reports](false-stall-reports.md) |
 | A lead, or a find in or during a fix | fixed | [first-episode-decides-clocks](first-episode-decides-clocks.md) |
 | A lead, or a find in or during a fix | fixed | [glob-matches-parent-directory](glob-matches-parent-directory.md) |
 | A lead, or a find in or during a fix | fixed | [growth-drops-best-weights](growth-drops-best-weights.md) |
 | A lead, or a find in or during a fix | fixed | [held-out-link-names-nothing](held-out-link-names-nothing.md) |
 | A lead, or a find in or during a fix | fixed | [invented-frame-rate](invented-frame-rate.md) |
+| A lead, or a find in or during a fix | fixed | [join-without-log-answers-recovery](join-without-log-answers-recovery.md) |
 | A lead, or a find in or during a fix | fixed in part | [late-key-set-replaces-data-key](late-key-set-replaces-data-key.md) |
 | A lead, or a find in or during a fix | fixed | [letter-t-read-as-time](letter-t-read-as-time.md) |
 | A lead, or a find in or during a fix | open | [link-in-held-out-directory](link-in-held-out-directory.md) |
@@ -248,5 +249,6 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [read-only-administrator-hides-log](read-only-administrator-hides-log.md) |
 | A lead, or a find in or during a fix | fixed | [replacement-in-recovery-keeps-key](replacement-in-recovery-keeps-key.md) |
 | A lead, or a find in or during a fix | fixed | [trial-restore-deletes-archive](trial-restore-deletes-archive.md) |
+| A lead, or a find in or during a fix | fixed | [uncertified-node-adopts-late-key-set](uncertified-node-adopts-late-key-set.md) |
 | A lead, or a find in or during a fix | fixed | [upgrade-check-passes-old-nodes](upgrade-check-passes-old-nodes.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-discards-share](wrong-archive-discards-share.md) |
