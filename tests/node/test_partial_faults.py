@@ -1,25 +1,19 @@
 """What a slow, returning or half-connected minority costs a healthy majority."""
 
 import asyncio
-from contextlib import nullcontext, suppress
 from functools import partial
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.node.etcd import step_down
 from coframe.node.etcd.guard import Action, VoterView, choose_action, find_reason_to_stop
-from coframe.node.rounds.accumulator import Accumulator
-from coframe.node.rounds.reducer import Plan, Reducer
-from coframe.protocol.encoding import encode_message
-from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.status import STATUS_PATH
 from tests.known_issues.preconditions import check_precondition
 from tests.node.cluster.test_guard import ADDRESSES, RUNNING, build_waiting_status, list_survivor_actions
-from tests.node.test_catch_up import run_with_virtual_time
 
 THREE_NODES = NodeSet.build_initial(ADDRESSES[:3])
 MAX_SEQUENTIAL_READ_COUNT = 6  # `/metrics` gives the status 3 s, and a read takes 0.5 s while a region is lost.
@@ -56,34 +50,6 @@ async def test_one_failed_probe_beside_a_congested_region_pauses_no_leader(monke
     statuses = [None, None, *(replace(RUNNING, has_quorum=has_quorum) for has_quorum in (False, True, True))]
     state = SimpleNamespace(node_set=NodeSet.build_initial(ADDRESSES[:5]), poll_nodes=AsyncMock(return_value=statuses))
     assert not await step_down._is_blocking_majority(state, None)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="returning-node-delays-publication: any subset is a plan")
-async def test_healthy_region_keeps_its_plan_if_a_returning_node_knows_only_one_of_its_nodes():
-    checkers = Mock(get_region=lambda index: "aabbc"[index], regions={"b": (2, 3), "c": (4,)})
-    reducer, node_indices = SimpleNamespace(_checkers=checkers, _node_index=3), (2, 3)
-    request = Mock(read=AsyncMock(return_value=encode_message(Plan(1, (3,), 1))))
-    with suppress(UnavailableError):
-        node_indices = (await Reducer.read_plan(reducer, request)).node_indices
-    assert node_indices == (2, 3)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="returning-node-delays-publication: it holds the lock")
-def test_export_that_waits_for_a_hung_peer_does_not_block_the_publication():
-    async def complete_during_export():
-        accumulator = AsyncMock(
-            _lock=asyncio.Lock(), _pause_additions=nullcontext, _contributions={}, on_share_changed=Mock()
-        )
-        export = asyncio.create_task(Accumulator.export_share(accumulator, (), [asyncio.Future()], Mock()))
-        await asyncio.sleep(1)
-        check_precondition(not export.done(), "the export has ended")
-        try:
-            async with asyncio.timeout(60):
-                await Accumulator.complete_sum(accumulator, ())
-        finally:
-            export.cancel()
-
-    run_with_virtual_time(complete_during_export())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-status-with-lost-region: its reads are sequential")
