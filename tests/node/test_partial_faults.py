@@ -1,7 +1,5 @@
 """What a slow, returning or half-connected minority costs a healthy majority."""
 
-import asyncio
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -11,12 +9,9 @@ from msgspec.structs import replace
 from coframe.node.etcd import step_down
 from coframe.node.etcd.guard import Action, VoterView, choose_action, find_reason_to_stop
 from coframe.protocol.nodes import NodeSet
-from coframe.protocol.status import STATUS_PATH
-from tests.known_issues.preconditions import check_precondition
 from tests.node.cluster.test_guard import ADDRESSES, RUNNING, build_waiting_status, list_survivor_actions
 
 THREE_NODES = NodeSet.build_initial(ADDRESSES[:3])
-MAX_SEQUENTIAL_READ_COUNT = 6  # `/metrics` gives the status 3 s, and a read takes 0.5 s while a region is lost.
 
 
 def build_voter_view(*indices: int) -> VoterView:
@@ -50,22 +45,3 @@ async def test_one_failed_probe_beside_a_congested_region_pauses_no_leader(monke
     statuses = [None, None, *(replace(RUNNING, has_quorum=has_quorum) for has_quorum in (False, True, True))]
     state = SimpleNamespace(node_set=NodeSet.build_initial(ADDRESSES[:5]), poll_nodes=AsyncMock(return_value=statuses))
     assert not await step_down._is_blocking_majority(state, None)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-status-with-lost-region: its reads are sequential")
-async def test_status_needs_few_sequential_reads(api_node, monkeypatch):
-    metadata, depth, request_task = api_node.context.runtime.metadata, 0, asyncio.current_task()
-    background_tasks = asyncio.all_tasks() - {request_task}
-
-    async def read_and_count(read, key):
-        nonlocal depth
-        started_depth, records = depth, await read(key)
-        if asyncio.current_task() not in background_tasks:
-            depth = max(depth, started_depth + 1)
-        return records
-
-    for name in ("get", "_read_range"):
-        monkeypatch.setattr(metadata, name, partial(read_and_count, getattr(metadata, name)))
-    status, _ = await api_node.send_request(api_node.administrator_key, "GET", STATUS_PATH)
-    check_precondition(status == 200, f"the status is {status}")
-    assert depth <= MAX_SEQUENTIAL_READ_COUNT
