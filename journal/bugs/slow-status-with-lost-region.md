@@ -1,11 +1,24 @@
-# With a region lost, the status is slow and the pool's metrics are absent (open)
+# With a region lost, the status was slow and the pool's metrics were absent
 
 **IDs:** partial-faults 2 and 5 of 0.5.0. **Found by:** a model testing partial faults.
 
-**How it shows.** `pool status` takes 24 to 34 s or fails, and `/metrics` has no metric of the pool, so its alerts have no data.
+**How it showed.** `pool status` took 24 to 34 s or failed, and `/metrics` had no metric of the pool, so its alerts had no data.
 
-**Cause.** The status makes its linearizable reads one after the other, and each takes up to 0.5 s between the remaining regions. `/metrics` allows it 3 s.
+**Causes and fixes.**
 
-No fix has been tried.
+| Cause | Fix |
+|---|---|
+| About 20 linearizable reads in sequence, each up to 0.5 s. They also mixed several revisions. | `ApiContext.open_snapshot`: one linearizable read, and the others from the node's own replica at its revision. The status, the members, the nodes, the metrics and every page use it. |
+| The nodes' health, restarts, links and disks were four stages after each other. | They are asked at once, while the metadata is read. |
+| A lost node was awaited for 4 s, and a congested one for 8 s. | 1 s and, between distant regions, 1.5 s. A node that sends heartbeats but no health in time stays available. The margin is then 0, and the status says why. |
+| Each node probed its links during the request: two round trips, or 2 s. | Between distant regions it probes every 5 s, and at once when the answering nodes change. In one data centre it still probes for each request. |
+| An idle API worker had no connection to other nodes, which cost two more round trips. | Between distant regions it keeps them open. |
+| The command chose its node by its key, wherever that node was, and synchronized the log first. | Every command probes all nodes and starts on one of the first that are ready. The status is requested during the synchronization, and again if that met a recovery. |
+| The command imported NumPy for one function that joins names: 0.3 s. | `replay/names.py`. |
 
-**Test.** `tests/node/test_partial_faults.py::test_status_needs_few_sequential_reads` is expected to fail.
+**Rejected.** A context variable for the revision would have needed no change in the callers, but a cached task that a request starts would inherit it and give old values to other requests.
+Sending the status request to all nodes needs no choice of a node, but the log's synchronization still does.
+
+**Cost.** Between distant regions, a broken link that no heartbeat uses shows up to 8 s late, and each node makes 8 TLS handshakes in 5 s.
+
+**Tests.** `tests/node/test_status_latency.py`, and `test_snapshot_reads_the_local_member_at_one_revision_of_one_cluster`.

@@ -140,7 +140,9 @@ async def test_only_a_restart_excuses_a_slow_or_silent_node(
     monkeypatch: pytest.MonkeyPatch, is_switching: bool, has_started: bool, expected: list[str]
 ) -> None:
     for name, function in {
-        "fetch_health_and_release": AsyncMock(side_effect=[(HEALTH, "0.4.0"), (HEALTH, "0.4.0"), (None, None)]),
+        "fetch_health_and_release": AsyncMock(
+            side_effect=lambda _, i, __: (HEALTH, "0.4.0") if i < 2 else (None, None)
+        ),
         "fetch_routing": AsyncMock(return_value=Routing(slow_nodes=(1,), lost_nodes=(2,))),
         "is_pool_switching": AsyncMock(return_value=is_switching),
         "has_node_started_recently": AsyncMock(return_value=has_started),

@@ -30,6 +30,7 @@ async def test_unknown_state_alert_fires_if_an_available_node_has_lost_a_record(
     monkeypatch.setattr(routes, "fetch_routing", AsyncMock(return_value=Mock(slow_nodes=())))
     monkeypatch.setattr(routes, "read_status", AsyncMock(side_effect=RefusalError(Reason.NOT_FOUND, "no such blob")))
     dashboard = Mock(**{"_context.runtime.settings.node_count": 1, "_counters.collect_metrics.return_value": []})
+    dashboard._context.open_snapshot = AsyncMock()
     response = await routes.Dashboard._serve_metrics(dashboard, Mock())
     assert evaluate_unknown_state_alert(response.body) is expected
 
@@ -53,5 +54,6 @@ async def test_unknown_state_alert_fires_if_the_status_lacks_the_configuration_o
     monkeypatch.setattr(routes, "fetch_routing", AsyncMock(return_value=Mock(slow_nodes=())))
     monkeypatch.setattr(routes, "read_status", AsyncMock(return_value=status))
     dashboard = Mock(**{"_context.runtime.settings.node_count": 1, "_counters.collect_metrics.return_value": []})
+    dashboard._context.open_snapshot = AsyncMock()
     dashboard._has_room_for_round = AsyncMock(return_value=True)
     assert evaluate_unknown_state_alert((await routes.Dashboard._serve_metrics(dashboard, Mock())).body)

@@ -34,7 +34,7 @@ async def test_status_names_the_revision_of_a_lost_round(
 ):
     state = Mock(head=Mock(number=2, base_revision=1, round_number=head_round_number))
     summary = await _summarize_last_round(Mock(), build_skipped_report(reason), [], state)
-    monkeypatch.setattr(status_command, "run_with_client", lambda *_: replace(STATUS, last_ended_round=summary))
+    monkeypatch.setattr(status_command, "run_with_client", lambda *_, **__: replace(STATUS, last_ended_round=summary))
     status_command.show_status(tmp_path, as_json=False)
     assert expected in capsys.readouterr().out.splitlines()
 

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coframe.node.health.durability import assess_durability
-from coframe.node.health.links import BrokenLink, LinkReport, fetch_broken_links, probe_links
+from coframe.node.health.links import BrokenLink, LinkReport, fetch_link_report, list_broken_links, probe_links
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
@@ -72,5 +72,6 @@ async def test_probe_names_each_unreachable_port(tmp_path, has_tls):
 
 async def test_links_of_a_silent_node_count_as_broken():
     replies = [LinkReport(()), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
-    links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), build_nodes(3))
+    control = SimpleNamespace(call=AsyncMock(side_effect=replies))
+    links = list_broken_links({index: await fetch_link_report(control, index, 60) for index in range(3)})
     assert links == [BrokenLink(1, 0, None), BrokenLink(1, 2, None), BrokenLink(2, 0, 2380)]

@@ -63,7 +63,7 @@ def test_tiles_show_only_the_final_revision(pages):
 
 
 def test_status_command_does_not_call_a_withheld_revision_published(monkeypatch, capsys, tmp_path):
-    monkeypatch.setattr(status_command, "run_with_client", lambda *_: WITHHELD_STATUS)
+    monkeypatch.setattr(status_command, "run_with_client", lambda *_, **__: WITHHELD_STATUS)
     status_command.show_status(tmp_path, as_json=False)
     assert "Round 2 computed revision 2, which is withheld:" in capsys.readouterr().out
 

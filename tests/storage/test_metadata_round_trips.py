@@ -7,6 +7,7 @@ from contextlib import aclosing
 
 import pytest
 
+from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import ValuePrefix, gateway
 from coframe.storage.metadata.checksums import ChecksumStore, append_checksum
 from coframe.storage.metadata.etcd import EtcdStore
@@ -59,3 +60,18 @@ async def test_write_that_takes_the_usual_time_is_not_resent(client, monkeypatch
     await client.call("kv/txn", {"number": 1})
     assert numbers.count(0) > 30
     assert numbers.count(1) == 1
+
+
+async def test_snapshot_reads_the_local_member_at_one_revision_of_one_cluster(client, monkeypatch):
+    calls, cluster_ids = [], iter("1112")
+
+    async def record_call(_gateway, _method, request, _timeout_s):
+        calls.append((request.get("serializable", False), request.get("revision")))
+        return {"header": {"cluster_id": next(cluster_ids), "revision": str(6 + len(calls))}}
+
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", record_call)
+    snapshot = await ChecksumStore(EtcdStore(client)).open_snapshot()
+    assert (await snapshot.get("key"), await snapshot.get_prefix("members/")) == (None, {})
+    assert calls == [(False, None), (True, 7), (True, 7)]
+    with pytest.raises(UnavailableError, match="cluster 2, expected 1"):
+        await snapshot.get("key")

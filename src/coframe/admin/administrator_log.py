@@ -30,14 +30,16 @@ def create_witness(client: PoolClient, directory: Path) -> Witness:
 
 
 @asynccontextmanager
-async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]:
+async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[bool]:
     """Act as a witness during a command, if ``client`` is an administrator's. That answers a recovery.
 
     A site's commands are no witnesses: they can run on a copy of its credentials, which lacks what it acknowledged.
+    Yields whether the witness has found a recovery or a new epoch, and so may have changed the pool's state.
     """
-    is_synchronized = asyncio.Event()
+    is_synchronized, has_met_recovery = asyncio.Event(), False
 
     async def run_witness() -> None:
+        nonlocal has_met_recovery
         try:
             if (
                 not LogFile(directory, Role.ADMINISTRATOR).path.exists()
@@ -45,8 +47,10 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]
             ):
                 return
             async with create_witness(client, directory) as witness:
+                epoch = witness.get_epoch()
                 with suppress(CoframeError):
                     await witness.synchronize_log()
+                has_met_recovery = witness.is_recovering or epoch not in (None, witness.get_epoch())
                 is_synchronized.set()
                 await asyncio.Future()
         except (CoframeError, OSError):
@@ -58,7 +62,7 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[None]
     try:
         with suppress(TimeoutError):
             await asyncio.wait_for(is_synchronized.wait(), SYNC_TIMEOUT_S)
-        yield
+        yield has_met_recovery
     finally:
         task.cancel()
         await asyncio.wait([task])

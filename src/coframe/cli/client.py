@@ -57,21 +57,41 @@ def run_with_client(
     operation: Callable[[PoolClient], Awaitable[T]],
     network: NetworkSettings | None = None,
     is_repeatable: bool = False,
+    is_read_only: bool = False,
 ) -> T:
     """Use the credentials in ``directory`` and, unless ``network`` is given, the network settings there.
 
     ``operation`` runs again if the pool refuses a key that a rotation has replaced. With ``is_repeatable``, it does so
     after any error during a rotation, because a refusal can reach the caller as another error.
+    With ``is_read_only``, it runs while the log is synchronized, and again if that may have changed its result.
     """
     credentials = load_credentials(directory)
+
+    async def run_as_witness(client: PoolClient) -> T:
+        if len((connection := client.connection).node_urls) > 1:
+            await connection.monitor.suspect_late_nodes(connection.node_index)
+            connection.return_to_first_node()
+        early_result = asyncio.ensure_future(operation(client)) if is_read_only else None
+        try:
+            async with follow_log(client, directory) as has_met_recovery:
+                if early_result is not None and not has_met_recovery:
+                    try:
+                        return await early_result
+                    except RefusalError as error:
+                        if error.reason.is_retryable:  # The client has retried it until its timeout.
+                            raise
+                return await operation(client)
+        finally:
+            if early_result is not None:
+                early_result.cancel()
+                await asyncio.gather(early_result, return_exceptions=True)
 
     async def run_operation(options: ClientOptions) -> T:
         current = await ensure_pool_founded(directory, options)
         while True:
             async with PoolClient(current, options) as client:
                 try:
-                    async with follow_log(client, directory):
-                        return await operation(client)
+                    return await run_as_witness(client)
                 except CoframeError as error:
                     is_refused = isinstance(error, RefusalError) and error.reason == Reason.UNAUTHENTICATED
                     if not (is_refused or is_repeatable):

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -20,6 +21,8 @@ PROBE_TARGET = "/ready"
 DISTANCE_TARGET = "/health"  # The node answers it without any I/O.
 PROBE_REUSE_S = 0.3
 PROBE_TIMEOUT_S = 10.0
+FIRST_PROBE_TIMEOUT_S = 1.5
+LATE_PROBE_DELAY_S = 0.1  # With its handshakes, the probe of a node that is 35 ms farther away takes this much longer.
 POLL_PROBE_INTERVAL_S = 2.0  # Between the probes of a ready node on which a site has only long polls.
 IDLE_PROBE_INTERVAL_S = 5.0  # The same, while the site is idle.
 RECOVERY_PROBE_POLICY = RetryPolicy(1.0, 8.0, growth_factor=1.5, jitter_fraction=0.5)
@@ -113,6 +116,23 @@ class NodeMonitor:
         if node.next_probe is None:
             delay_s = RECOVERY_PROBE_POLICY.compute_delay(max(1, node.failure_count))
             node.next_probe = asyncio.get_running_loop().call_later(delay_s, self._start_probe, node_index)
+
+    async def suspect_late_nodes(self, preferred_index: int) -> None:
+        """Probe all nodes, and suspect those that are not ready soon after the first, until their probes succeed.
+
+        A command has no time to measure the distances. It so starts on a near node, and waits for no lost one.
+        """
+        probes = [self._start_probe(index) for index in range(self._node_count)]
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FIRST_PROBE_TIMEOUT_S):
+                while not any(probe.done() and probe.result() for probe in probes):
+                    if not (pending := [probe for probe in probes if not probe.done()]):
+                        return
+                    await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait([probes[preferred_index]], timeout=LATE_PROBE_DELAY_S)
+            for index, probe in enumerate(probes):
+                if not probe.done():
+                    self.suspect_node(index)
 
     def has_recovered(self, node_index: int, since: float) -> bool:
         """Return whether the node is ready but was unreachable after ``since``, so that it may have rebooted."""

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 from msgspec import UNSET, Struct
@@ -17,11 +17,11 @@ from coframe.protocol.site_errors import SiteError, assess_reports
 from coframe.protocol.status import RoundSummary
 from coframe.replay.contributions import Contribution
 from coframe.replay.contributions import list_contributions as list_contributions
+from coframe.replay.names import format_names, join_names
 from coframe.replay.outliers import MIN_REGRESSION_EXCESS, compute_outlier_threshold
 from coframe.replay.round_facts import MAX_LATE_ROUND_COUNT, RoundFacts
 
 PARTICIPATION_DROP = 2 / 3
-MAX_LISTED_NAMES = 10
 MIN_COALITION_SIZE = 2
 
 
@@ -155,16 +155,6 @@ def _list_fill_weights(report: RoundReport) -> dict[str, float]:
     return {site: weights[site] / FULL_WEIGHT for site in sorted(weights, key=lambda site: (-weights[site], site))}
 
 
-def _join_names(names: Iterable[str]) -> str:
-    """A name with a comma is quoted, so that it does not read as two."""
-    return ", ".join(f'"{name}"' if ", " in name else name for name in names)
-
-
-def format_names(names: Collection[str]) -> str:
-    omitted_count = len(names) - MAX_LISTED_NAMES
-    return _join_names(sorted(names)[:MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
-
-
 def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list[Cause]:
     """Use only stored records, so that no later change of a member changes the causes."""
     causes, number = [], facts.report.record.round_number
@@ -202,7 +192,7 @@ def _may_coalition_be_cause(report: RoundReport, sites: Sequence[str], contribut
 
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
-        f"these sites oppose the others, or push the update in a direction of their own: {_join_names(sites)}. "
+        f"these sites oppose the others, or push the update in a direction of their own: {join_names(sites)}. "
         "Unusual scenes or a coalition can cause that. From eight sites on, they lose weight in the next rounds"
     )
     return Cause("coalition", None, None, description)

@@ -15,6 +15,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.status import Durability, NodeHealth, NodeStatus
 from coframe.storage.blobs import maintenance, status
 from coframe.storage.blobs.layout import Piece
+from coframe.storage.blobs.messages import GetStatus
 from coframe.storage.blobs.status import read_current_status, read_maintenance_status, read_recoding_status
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.store_cluster import create_blob, flip_byte, wait_until
@@ -169,10 +170,11 @@ async def test_node_reports_whether_a_blob_needs_an_absent_node(start_cluster, h
 
 async def test_full_node_is_no_spare(start_cluster):
     cluster = await start_cluster(3, capacity_bytes=10 * SIZE)
-    assert await cluster.stores[1].count_spare_nodes(SIZE, range(3)) == 1
+    store = cluster.stores[1]
+    assert store.count_spare_nodes(SIZE, await store.peers.query_nodes(GetStatus())) == 1
     await cluster.stores[0].put_local(BlobKind.REVISION, 1, bytes(9 * SIZE))
     assert await cluster.stores[1].has_capacity(SIZE)
-    assert await cluster.stores[1].count_spare_nodes(SIZE, range(3)) == 0
+    assert store.count_spare_nodes(SIZE, await store.peers.query_nodes(GetStatus())) == 0
 
 
 async def test_lost_blob_of_round_0_is_reported_and_its_file_is_kept(start_cluster, monkeypatch):

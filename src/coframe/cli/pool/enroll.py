@@ -23,7 +23,7 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
 from coframe.protocol.signatures import SigningKey
-from coframe.replay.explanation import format_names
+from coframe.replay.names import format_names
 from coframe.site.invitations import Invitation, save_invitations
 
 

@@ -17,7 +17,8 @@ from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import SiteError, summarize_site_errors
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.contributions import Contribution
-from coframe.replay.explanation import Explanation, explain_round, format_names
+from coframe.replay.explanation import Explanation, explain_round
+from coframe.replay.names import format_names
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
 
 

@@ -23,7 +23,7 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.signatures import Signer
 from coframe.protocol.trust import TRUST_PATH
-from coframe.replay.explanation import format_names
+from coframe.replay.names import format_names
 
 POLL_INTERVAL_S = 0.2
 NOTICE_INTERVAL_S = 30.0

@@ -11,12 +11,16 @@ from coframe.cli.output import format_counts, format_number, print_json, print_t
 from coframe.protocol.errors import Reason
 from coframe.protocol.regions import describe_regions, describe_round_trips
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
-from coframe.replay.explanation import format_names
+from coframe.replay.names import format_names
 from coframe.storage.clock import format_time
 
 
 def show_status(credentials: Path, as_json: bool) -> None:
-    status = run_with_client(credentials, lambda client: client.request("GET", STATUS_PATH, PoolStatus))
+    status = run_with_client(
+        credentials,
+        lambda client: client.request("GET", STATUS_PATH, PoolStatus),
+        is_read_only=True,
+    )
     if as_json:
         print_json(status)
         return
@@ -64,7 +68,9 @@ def show_status(credentials: Path, as_json: bool) -> None:
 
 
 def list_members(credentials: Path, csv_path: Path | None, as_json: bool) -> None:
-    members = run_with_client(credentials, lambda client: client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus]))
+    members = run_with_client(
+        credentials, lambda client: client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus]), is_read_only=True
+    )
     if csv_path is not None:
         write_csv(csv_path, MemberStatus.__struct_fields__, map(astuple, members))
     if as_json:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 from coframe.concurrency.tasks import TaskCache
@@ -53,6 +53,15 @@ class ApiContext:
     log_updates: TaskCache[Hashable, bytes] = field(default_factory=lambda: TaskCache(4))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
+
+    async def open_snapshot(self) -> "ApiContext":
+        """Return a context for one read-only request. This is its only linearizable read, and the others are local."""
+        self.view.require_contact()
+        ledger = Ledger(metadata := await self.runtime.metadata.open_snapshot())
+        view = RoundView(ledger, await ledger.get_state())
+        self.view.adopt_state(view.state)
+        view.round_seen_at = self.view.round_seen_at
+        return replace(self, runtime=replace(self.runtime, metadata=metadata), ledger=ledger, view=view)
 
     @cached_property
     def replies(self) -> ReplyRecorder:

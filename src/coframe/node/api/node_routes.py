@@ -47,7 +47,7 @@ async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
 
 
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
-    status = await fetch_node_set_status(call.context.runtime)
+    status = await fetch_node_set_status((await call.context.open_snapshot()).runtime)
     return NodeSetStatus(status.node_set, status.pending_step or describe_pending_announcement(call.context))
 
 

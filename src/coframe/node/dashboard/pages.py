@@ -181,7 +181,8 @@ class Pages:
     ) -> str:
         totals, order = self._index.get_site_totals(), order if order in SITE_ORDERS else "refused"
         for item in open_round.contributions:
-            totals[item.site] = totals.get(item.site, SiteTotals()).add_contribution(open_round.number, item)
+            if (total := totals.get(item.site, SiteTotals())).last_round != open_round.number:  # It may have ended.
+                totals[item.site] = total.add_contribution(open_round.number, item)
         sites = [
             (member, totals.get(member.name, SiteTotals()))
             for member in members

@@ -17,6 +17,7 @@ from coframe.node.api.calls import ANY_ROLE, ANY_STATE, MONITORING_ROLES, STATUS
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
+from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.api.refusal_pauses import record_caller
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.metrics import render_metrics
@@ -26,11 +27,12 @@ from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
 from coframe.node.dashboard.status import (
     describe_member,
     read_members,
-    read_nodes,
+    read_pool_status,
     read_round_activity,
     read_site_errors,
     read_status,
 )
+from coframe.node.health.node_checks import keep_connections_open
 from coframe.node.health.node_health import fetch_health
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
@@ -49,7 +51,7 @@ INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves
 ROUNDS_INDEXED_PER_PAGE = 10
 OLDER_REPORT_TIMEOUT_S = 3.0  # For a page. Such a report may be in an archive that does not answer.
 PROGRESS_CACHE_S = 5.0
-METADATA_TIMEOUT_S = 3.0
+METADATA_TIMEOUT_S = 6.0  # Covers an election between regions. Prometheus abandons a scrape after 10 s.
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
 
@@ -57,6 +59,7 @@ VIEWER_PATHS = ("/metrics", "/dashboard", "/dashboard/rounds")  # Their content 
 CALLER_KEY = web.RequestKey("dashboard_caller", Member)
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+Renderer = Callable[[ApiContext, web.Request], Awaitable[str]]
 logger = structlog.get_logger()
 
 
@@ -81,14 +84,13 @@ class Dashboard:
     def attach(self, application: web.Application, guard: ConnectionGuard) -> None:
         """Add the routes that take a read token, and count the requests of all routes. Call it last."""
         pages = {
-            "/dashboard": self._render_overview,
             "/dashboard/rounds": self._render_rounds,
             r"/dashboard/rounds/{number:[0-9]{1,15}}": self._render_round,
             "/dashboard/sites": self._render_sites,
             "/dashboard/site": self._render_site,
         }
         handlers: dict[str, Handler] = {path: partial(self._serve_page, render) for path, render in pages.items()}
-        for path, handler in (handlers | {"/metrics": self._serve_metrics}).items():
+        for path, handler in (handlers | {"/dashboard": self._serve_overview, "/metrics": self._serve_metrics}).items():
             application.router.add_route("GET", path, partial(self._handle_with_token, guard, handler))
         for path in ("/", "/dashboard/"):
             application.router.add_route("GET", path, _redirect_to_overview)
@@ -98,8 +100,9 @@ class Dashboard:
         application.middlewares.insert(0, self._count_request)
 
     async def run(self) -> None:
-        """Keep the index complete. Only the first worker does so."""
-        await run_until_first(self._index_reports(), self._index_openings())
+        """Keep the connections to the nodes open and, in the first worker, the index complete."""
+        keep_open = keep_connections_open(self._context.runtime, self._control)
+        await run_until_first(self._index_reports(), self._index_openings(), keep_open)
 
     async def _index_openings(self) -> None:
         view, opened_at_ms = self._context.view, 0
@@ -115,7 +118,7 @@ class Dashboard:
             await asyncio.sleep(INDEX_INTERVAL_S)
             if self._worker_index == 0:
                 with suppress(CoframeError):
-                    await self._index_rounds(None, INDEX_PAUSE_S)
+                    await self._index_rounds(self._context, None, INDEX_PAUSE_S)
 
     @web.middleware
     async def _count_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -181,12 +184,10 @@ class Dashboard:
         self._context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
         return await self._context.membership.authenticate_key(public_key)
 
-    async def _read_status(self, caller: Member) -> PoolStatus:
-        nodes = await read_nodes(self._context, self._control)
-        return await read_status(self._context, self._control, nodes, hides_sites=not caller.is_reader)
-
-    async def _get_status(self, _: Call, caller: Member) -> PoolStatus:
-        return await self._read_status(caller)
+    async def _get_status(self, call: Call, caller: Member) -> PoolStatus:
+        status = asyncio.ensure_future(read_pool_status(self._context, self._control, not caller.is_reader))
+        await wait_with_interim_replies(call.request, status)
+        return status.result()
 
     async def _has_capacity(self, call: Call, caller: Member) -> bool:
         """Return whether the nodes that this one reaches have disk space for a round."""
@@ -204,12 +205,10 @@ class Dashboard:
         return self._progress[1]
 
     async def _list_members(self, _: Call, __: Member) -> list[MemberStatus]:
-        await self._context.view.refresh()
-        return await read_members(self._context)
+        return await read_members(await self._context.open_snapshot())
 
-    async def _has_room_for_round(self, status: PoolStatus) -> bool:
+    async def _has_room_for_round(self, context: ApiContext, status: PoolStatus) -> bool:
         """``NodeHealth.has_capacity`` is the pool's, and stays true while the other nodes make up for this one."""
-        context = self._context
         config = await context.records.get_config((await context.ledger.get_settings()).config)
         site_count = sum(count for state, count in status.site_counts.items() if state in ENROLLED_STATES)
         return await context.runtime.blobs.has_room_for_share(
@@ -220,12 +219,12 @@ class Dashboard:
         health, status = await fetch_health(self._control, self._context.runtime.settings.node_index), None
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
-                status = await read_status(self._context, self._control, [])
+                status = await read_status(context := await self._context.open_snapshot(), self._control, [])
                 is_roster_lost = status.round is None and status.head_revision + status.skipped_round_count > 0
                 if status.format_version is None or is_roster_lost:  # The pool's metrics would be wrong.
                     status = None
                 else:
-                    self._has_room = await self._has_room_for_round(status)
+                    self._has_room = await self._has_room_for_round(context, status)
         if health is not None and not self._has_room:
             health = replace(health, has_capacity=False)
         settings = self._context.runtime.settings
@@ -234,15 +233,13 @@ class Dashboard:
         body = render_metrics(slowness, health, status, self._counters.collect_metrics())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
-    async def _serve_page(self, render: Callable[[web.Request], Awaitable[str]], request: web.Request) -> web.Response:
+    async def _serve_page(self, render: Renderer, request: web.Request) -> web.Response:
+        context = await self._context.open_snapshot()  # Before the lock, so that requests share the round trip.
         async with self._page_lock:
-            self._context.view.require_contact()
-            await self._context.view.refresh()
-            await self._index_rounds(ROUNDS_INDEXED_PER_PAGE, 0)
-            if attempts := await self._context.ledger.list_attempts():
-                listing_round = self._context.view.state.ended_round_number + 1
-                await asyncio.to_thread(self._index.add_attempts, attempts, listing_round)
-            return self._build_page(await render(request))
+            await self._index_rounds(context, ROUNDS_INDEXED_PER_PAGE, 0)
+            if attempts := await context.ledger.list_attempts():
+                await asyncio.to_thread(self._index.add_attempts, attempts, context.view.state.ended_round_number + 1)
+            return self._build_page(await render(context, request))
 
     def _build_page(self, page: str, status: int = 200) -> web.Response:
         headers = {
@@ -253,31 +250,31 @@ class Dashboard:
         }
         return web.Response(text=page, status=status, content_type="text/html", headers=headers)
 
-    async def _render_overview(self, request: web.Request) -> str:
-        return await asyncio.to_thread(self._pages.render_overview, await self._read_status(request[CALLER_KEY]))
+    async def _serve_overview(self, request: web.Request) -> web.Response:
+        status = await read_pool_status(self._context, self._control, hides_sites=not request[CALLER_KEY].is_reader)
+        return await self._serve_page(lambda *_: asyncio.to_thread(self._pages.render_overview, status), request)
 
-    async def _render_rounds(self, _: web.Request) -> str:
-        return await asyncio.to_thread(self._pages.render_rounds, await self._find_withheld_revision())
+    async def _render_rounds(self, context: ApiContext, _: web.Request) -> str:
+        return await asyncio.to_thread(self._pages.render_rounds, await self._find_withheld_revision(context))
 
-    async def _find_withheld_revision(self) -> int | None:
-        head = self._context.view.state.head.number
-        return head if await self._context.ledger.log.limit_to_final(head) < head else None
+    async def _find_withheld_revision(self, context: ApiContext) -> int | None:
+        head = context.view.state.head.number
+        return head if await context.ledger.log.limit_to_final(head) < head else None
 
-    async def _render_round(self, request: web.Request) -> str:
+    async def _render_round(self, context: ApiContext, request: web.Request) -> str:
         round_number = int(request.match_info["number"])
-        context = self._context
         if round_number > context.view.state.ended_round_number:
             activity = await read_round_activity(context)
             status = await read_status(context, self._control, [], activity)
             if (live := status.round) is not None and live.number == round_number and live.phase != "ended":
                 return await asyncio.to_thread(self._pages.render_live_round, live, activity.contributions)
-        if (report := await self._read_report(round_number)) is None:
+        if (report := await self._read_report(context, round_number)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not opened")
         ledger = context.ledger
         source = RecordSource(
             context.records.read_message,
             ledger.get_revision,
-            self._read_report,
+            partial(self._read_report, context),
             ledger.list_attempts,
             partial(read_error_reports, context),
         )
@@ -286,48 +283,49 @@ class Dashboard:
         facts = facts._replace(
             attempts=[*await asyncio.to_thread(self._index.list_refusals, round_number), *facts.attempts]
         )
-        deadline_s, withheld = report.record.deadline_ms / 1000, await self._find_withheld_revision()
+        deadline_s, withheld = report.record.deadline_ms / 1000, await self._find_withheld_revision(context)
         return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts), deadline_s, withheld))
 
-    async def _render_sites(self, request: web.Request) -> str:
+    async def _render_sites(self, context: ApiContext, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
-        members = await read_members(self._context)
-        open_round, errors = await self._read_open_round(), await read_site_errors(self._context, members)
+        members = await read_members(context)
+        open_round, errors = await self._read_open_round(context), await read_site_errors(context, members)
         return await asyncio.to_thread(self._pages.render_sites, members, open_round, search, order, errors)
 
-    async def _render_site(self, request: web.Request) -> str:
-        name, state = request.query.get("name", ""), self._context.view.state
-        if (member := await self._context.ledger.get_member(name)) is None:
-            members = await self._context.ledger.list_members()
+    async def _render_site(self, context: ApiContext, request: web.Request) -> str:
+        name, state = request.query.get("name", ""), context.view.state
+        if (member := await context.ledger.get_member(name)) is None:
+            members = await context.ledger.list_members()
             member = next((item for item in members if normalize_name(item.name) == normalize_name(name)), None)
         if member is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
-        status = describe_member(member, await self._context.records.get_standings(state), state)
-        open_round, errors = await self._read_open_round(member.name), await read_site_errors(self._context, [status])
+        status = describe_member(member, await context.records.get_standings(state), state)
+        open_round = await self._read_open_round(context, member.name)
+        errors = await read_site_errors(context, [status])
         return await asyncio.to_thread(self._pages.render_site, status, open_round, errors)
 
-    async def _read_open_round(self, site: str | None = None) -> OpenRound:
-        activity = await read_round_activity(self._context, site)
-        await self._index_rounds(1, 0)  # A round may have ended since the request arrived.
+    async def _read_open_round(self, context: ApiContext, site: str | None = None) -> OpenRound:
+        activity = await read_round_activity(context, site)
+        await self._index_rounds(context, 1, 0)  # A round may have ended since the request arrived.
         return OpenRound(activity.state.ended_round_number + 1, activity.contributions)
 
-    async def _read_report(self, round_number: int) -> RoundReport | None:
-        if not 1 <= round_number <= self._context.view.state.ended_round_number:
+    async def _read_report(self, context: ApiContext, round_number: int) -> RoundReport | None:
+        if not 1 <= round_number <= context.view.state.ended_round_number:
             return None
         # Not through Records.get_ended_round, whose small cache holds the rounds that sites are asking for.
-        result = await self._context.ledger.get_result(round_number)
-        return await self._context.records.read_message(result.report, RoundReport)
+        result = await context.ledger.get_result(round_number)
+        return await context.records.read_message(result.report, RoundReport)
 
-    async def _index_rounds(self, newest_count: int | None, pause_s: float) -> None:
+    async def _index_rounds(self, context: ApiContext, newest_count: int | None, pause_s: float) -> None:
         """Index the missing rounds among the ``newest_count`` newest; None means the whole window."""
-        ended_round = self._context.view.state.ended_round_number
+        ended_round = context.view.state.ended_round_number
         for round_number in await asyncio.to_thread(self._index.list_missing_rounds, ended_round):
             if newest_count is not None and round_number <= ended_round - newest_count:
                 return
             has_timeout = newest_count is not None and round_number < ended_round
             try:
                 async with asyncio.timeout(OLDER_REPORT_TIMEOUT_S if has_timeout else None):
-                    report = await self._read_report(round_number)
+                    report = await self._read_report(context, round_number)
             except (CoframeError, OSError) as error:
                 logger.debug("round_not_indexed", round=round_number, error=str(error))
                 if has_timeout and isinstance(error, TimeoutError):

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable, Mapping, Sequence
+from functools import partial
 from itertools import product
 from typing import NamedTuple, TypeVar
 
@@ -18,13 +19,13 @@ from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.health.durability import assess_durability, fetch_failure_limit
-from coframe.node.health.links import fetch_broken_links
-from coframe.node.health.node_health import fetch_health_and_release
+from coframe.node.health.node_checks import NodeChecks, start_node_checks
+from coframe.node.health.node_health import HEALTH_TIMEOUT_S, fetch_health_and_release
 from coframe.node.health.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.keys.member_chains import LATE_CHAIN_NOTICE
 from coframe.node.recovery.status import describe_recovery, read_recovery_status
 from coframe.node.rounds.opener import FIRST_SITES_CAUSE, get_local_bytes, get_site_bytes
-from coframe.node.rounds.progress import RoundTimes, fetch_round_times, fetch_routing
+from coframe.node.rounds.progress import RoundTimes, Routing, fetch_round_times, fetch_routing
 from coframe.node.state.blocked_openings import describe_blocked_opening
 from coframe.node.state.blocked_publications import describe_blocked_publication
 from coframe.node.state.damaged_records import describe_damage
@@ -55,21 +56,34 @@ from coframe.protocol.status import (
     LiveRound,
     MemberState,
     MemberStatus,
+    NodeHealth,
     NodeStatus,
     PoolStatus,
     RoundSummary,
 )
 from coframe.protocol.wrong_results import WrongResult
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
-from coframe.replay.explanation import format_names, has_own_base, summarize_round
+from coframe.replay.explanation import has_own_base, summarize_round
+from coframe.replay.names import format_names
 from coframe.storage.blobs.fetching import CorruptBlobError
+from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.clock import format_time
 
 HIDDEN_SITES = "sites whose names an administrator can see"
 MIN_REPORTED_SKIP_COUNT = 2  # In a row, as in the alert of deploy/prometheus/alerts.yml.
 SWITCH_WARNING = "When the nodes switch, their workers restart, and the dashboard can be unreachable for a minute."
+# A new connection takes three round trips, which is 0.75 s between the most distant regions.
+LOST_NODE_TIMEOUT_S = 1.0
+DISTANT_TIMEOUT_S = 1.5
 
 RecordT = TypeVar("RecordT")
+
+
+class NodeReply(NamedTuple):
+    health: NodeHealth | None
+    release: str | None
+    has_only_heartbeats: bool = False  # They say that it is available, but its health did not arrive in time.
+    has_started_recently: bool = False  # Known only for a slow node.
 
 
 class RoundActivity(NamedTuple):
@@ -122,23 +136,46 @@ def describe_member(member: Member, standings: Mapping[str, Standing], state: Ro
     return status
 
 
+async def _check_node(control: ControlClient, routing: Routing, own_index: int, index: int) -> NodeReply:
+    is_distant = index != own_index and routing.health is not None and has_distant_regions(routing.health)
+    timeout_s = DISTANT_TIMEOUT_S if is_distant else HEALTH_TIMEOUT_S
+
+    async def check_health() -> NodeReply:
+        if index in routing.lost_nodes:  # It can still answer that it has no quorum.
+            return NodeReply(*await fetch_health_and_release(control, index, LOST_NODE_TIMEOUT_S))
+        if (reply := NodeReply(*await fetch_health_and_release(control, index, timeout_s))).health is not None:
+            return reply
+        if index in (current := await fetch_routing(control, own_index)).lost_nodes:
+            return reply
+        if is_distant and current.health is not None:
+            return reply._replace(has_only_heartbeats=True)
+        # A saturated node can miss one check while its heartbeats arrive.
+        return NodeReply(*await fetch_health_and_release(control, index, timeout_s))
+
+    if index not in routing.slow_nodes:
+        return await check_health()
+    reply, has_started = await asyncio.gather(check_health(), has_node_started_recently(control, index, timeout_s))
+    return reply._replace(has_started_recently=has_started)
+
+
 async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeStatus]:
     context.view.require_contact()
-    settings, was_switching = context.runtime.settings, await is_pool_switching(context.runtime)
+    runtime, settings = context.runtime, context.runtime.settings
+
+    async def check_nodes() -> tuple[Routing, list[NodeReply]]:
+        routing = await fetch_routing(control, settings.node_index)
+        check_node = partial(_check_node, control, routing, settings.node_index)
+        return routing, await asyncio.gather(*map(check_node, range(settings.node_count)))
+
+    was_switching, keys, (routing, replies) = await asyncio.gather(
+        is_pool_switching(runtime), runtime.key_store.read_status(settings.node_count), check_nodes()
+    )
     nodes: list[NodeStatus] = []
-    replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
-    routing = await fetch_routing(control, settings.node_index)
-    # A saturated node can miss one check while its heartbeats arrive.
-    missed = [index for index, (health, _) in enumerate(replies) if health is None and index not in routing.lost_nodes]
-    retried = await asyncio.gather(*(fetch_health_and_release(control, index) for index in missed))
-    for index, reply in zip(missed, retried, strict=True):
-        replies[index] = reply
-    keys = await context.runtime.key_store.read_status(settings.node_count)
     uncertified = keys.list_uncertified_nodes()
-    for index, (health, release) in enumerate(replies):
+    for index, (health, release, has_only_heartbeats, _) in enumerate(replies):
         url, is_slow = settings.get_api_url(index), index in routing.slow_nodes
         release = RELEASE if index == settings.node_index else release  # Its core worker may not answer yet.
-        if health is None or not health.is_available:
+        if not has_only_heartbeats and (health is None or not health.is_available):
             nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow, release))
         else:
             is_follower = is_slow or index in uncertified or any(node.state == "leader" for node in nodes)
@@ -147,13 +184,12 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
         replace(node, region=keys.get_region(node.index), has_certified_key=node.index not in uncertified)
         for node in nodes
     ]
-    if was_switching or await is_pool_switching(context.runtime):
+    # A switch that began during the checks has reached this node's replica, if it has stopped another node's workers.
+    if was_switching or await is_pool_switching(runtime, is_local=True):
         return [_mark_switching_node(node) for node in nodes]
     return [
-        replace(node, is_restarting=True)
-        if node.is_slow and node.is_available and await has_node_started_recently(control, node.index)
-        else node
-        for node in nodes
+        replace(node, is_restarting=True) if node.is_available and reply.has_started_recently else node
+        for node, reply in zip(nodes, replies, strict=True)
     ]
 
 
@@ -163,6 +199,14 @@ def _mark_switching_node(node: NodeStatus) -> NodeStatus:
     if health is not None and health.maintenance is not None and health.has_storage_error:
         health = replace(health, has_capacity=True, maintenance=replace(health.maintenance, last_error=None))
     return replace(node, health=health, is_restarting=node.is_down or node.is_slow or health != node.health)
+
+
+async def read_pool_status(context: ApiContext, control: ControlClient, hides_sites: bool) -> PoolStatus:
+    """The nodes are asked while the metadata is read, so the status takes as long as the slowest single request."""
+    context.view.require_contact()
+    async with start_node_checks(context.runtime, control) as checks:
+        snapshot, nodes = await asyncio.gather(context.open_snapshot(), read_nodes(context, control))
+        return await read_status(snapshot, control, nodes, hides_sites=hides_sites, checks=checks)
 
 
 def _describe_restart(durability: Durability, nodes: Sequence[NodeStatus]) -> Durability:
@@ -194,9 +238,9 @@ async def read_status(
     nodes: list[NodeStatus],
     activity: RoundActivity | None = None,
     hides_sites: bool = False,
+    checks: NodeChecks | None = None,
 ) -> PoolStatus:
-    """Raises ``UnavailableError`` if this node reaches no metadata quorum. ``hides_sites`` omits every site's name."""
-    context.view.require_contact()
+    """``context`` is from ``open_snapshot``. ``hides_sites`` omits every site's name."""
     state, attempts, live_contributions = activity or await read_round_activity(context)
     settings = await context.ledger.get_settings()
     config = await _find_record(context.records.get_config(settings.config))
@@ -286,13 +330,15 @@ async def read_status(
         notices.insert(0, f"No round opens or ends: {missing_regions}.")
     if announcement is not None:  # The sites need one node that they know.
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
-    blobs, spare_count = context.runtime.blobs, None
-    if config is not None:
-        round_bytes = len(enrolled_names) * get_site_bytes(config)
+    blobs, spare_count, broken_links = context.runtime.blobs, None, []
+    # Otherwise the margin is 0 whatever the checks say, and a slow node would delay them.
+    if checks is not None and failure_limit > 0 and all(node.health for node in nodes if node.is_available):
         available_nodes = [node.index for node in nodes if node.is_available]
-        local_bytes = get_local_bytes(config, blobs.options)
-        spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, local_bytes)
-    broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
+        broken_links = await checks.wait_for_broken_links(available_nodes)
+        if config is not None:
+            round_bytes = len(enrolled_names) * get_site_bytes(config)
+            replies = await checks.wait_for_disk_statuses(available_nodes)
+            spare_count = blobs.count_spare_nodes(round_bytes, replies, get_local_bytes(config, blobs.options))
     may_lack_records = config is None or is_report_lost or not log_state.is_serving
     live_round = None
     if state.record is not None:

@@ -52,13 +52,14 @@ def assess_durability(
     """
     available_nodes = [node for node in nodes if node.is_available and node.health is not None]
     checks = [check for node in available_nodes if (check := _get_check(node, generation)) is not None]
-    down_count = len(nodes) - len(available_nodes)
+    silent_nodes = [node.index for node in nodes if node.is_available and node.health is None]
+    down_count = len(nodes) - len(available_nodes) - len(silent_nodes)
     lost_count = max((check.lost_count for check in checks), default=0)
     missing_count = max((check.missing_blob_count for check in checks), default=0)
     blob_counts = [check.tolerated_loss_count for check in checks if check.tolerated_loss_count is not UNSET]
     tolerated_count = min([get_fault_tolerance(len(nodes)) - down_count, max(0, failure_limit), *blob_counts])
     error = next((check.last_error for check in checks if check.last_error and not check.is_repair_complete), None)
-    is_unknown = not all(_has_checked_disk(node, generation) for node in available_nodes)
+    is_unknown = not all(_has_checked_disk(node, generation) for node in nodes if node.is_available)
     # While all nodes are available, a blob seems unreadable only to a check that some of them did not answer.
     if not (down_count or lost_count) and not all(check.is_repair_complete for check in checks):
         is_unknown |= tolerated_count < 0 or not missing_count
@@ -75,7 +76,9 @@ def assess_durability(
         margin = min(margin, count_link_margin(nodes, broken_links))
     lacks_spare = spare_count is not None and spare_count < margin
     margin = min(margin, margin if spare_count is None else spare_count)
-    if is_unknown:
+    if silent_nodes:
+        sentences.append(f"Nodes {silent_nodes} are too slow to report their blobs; stop no other until they do.")
+    elif is_unknown:
         sentences.append(f"The nodes are checking their blobs; stop {'no other' if down_count else 'none'} until then.")
     else:
         failures = {0: "no further node failure", 1: "1 more node failure"}.get(margin, f"{margin} more node failures")

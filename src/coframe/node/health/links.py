@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from itertools import combinations
 from typing import NamedTuple
@@ -11,14 +11,19 @@ from coframe.concurrency.name_lookups import resolve_host
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.rounds.peers import Peers
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.status import NodeStatus
 from coframe.storage.blobs.messages import Ping
+from coframe.storage.blobs.placement import has_distant_regions
 
 LINKS_PATH = "/links"
 PROBE_TIMEOUT_S = FAILURE_TIMEOUT_S  # Covers one retransmission of a SYN.
+REPORT_TIMEOUT_S = PROBE_TIMEOUT_S + FAILURE_TIMEOUT_S
+REPORT_INTERVAL_S = 5.0  # Between two background probes, while the answering nodes are the same and all ports answer.
+POLL_INTERVAL_S = 1.0
 
 
 class LinkReport(Message, frozen=True):
@@ -87,19 +92,43 @@ async def _completes_handshake(host: str, port: int, context: ssl.SSLContext) ->
             attempt.cancel()
 
 
-async def fetch_broken_links(control: ControlClient, nodes: Sequence[NodeStatus]) -> list[BrokenLink]:
-    """Return the broken links among the available nodes."""
-    indices = [node.index for node in nodes if node.is_available]
+class LinkMonitor:
+    """A probe takes two round trips, or its timeout. So between distant regions it runs ahead of the requests."""
 
-    async def fetch_node_links(source_index: int) -> list[BrokenLink]:
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S + FAILURE_TIMEOUT_S):
-                report = await control.call(source_index, LINKS_PATH, LinkReport)
-        except (CoframeError, TimeoutError):
-            return [BrokenLink(source_index, index, None) for index in indices if index != source_index]
-        return [BrokenLink(source_index, index, port) for index, port in report.unreachable_ports if index in indices]
+    def __init__(self, runtime: NodeRuntime, peers: Peers) -> None:
+        self._runtime, self._peers = runtime, peers
+        self._report: LinkReport | None = None
 
-    return [link for links in await asyncio.gather(*map(fetch_node_links, indices)) for link in links]
+    async def run(self) -> None:
+        probed_nodes, due_at, loop = None, 0.0, asyncio.get_running_loop()
+        while True:
+            nodes = self._peers.get_answering_nodes().keys()
+            if not has_distant_regions(self._peers.get_health_view()):
+                self._report = probed_nodes = None
+            elif nodes != probed_nodes or loop.time() >= due_at:
+                self._report, probed_nodes = await probe_links(self._runtime, nodes), nodes
+                has_failure = any(index in nodes for index, _ in self._report.unreachable_ports)
+                due_at = loop.time() + (0 if has_failure else REPORT_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def fetch_report(self) -> LinkReport:
+        return self._report or await probe_links(self._runtime, self._peers.get_answering_nodes().keys())
+
+
+async def fetch_link_report(control: ControlClient, node_index: int, timeout_s: float) -> LinkReport | None:
+    with suppress(CoframeError, TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            return await control.call(node_index, LINKS_PATH, LinkReport)
+    return None
+
+
+def list_broken_links(reports: Mapping[int, LinkReport | None]) -> list[BrokenLink]:
+    """Return the broken links among the nodes of ``reports``. None stands for a node that did not answer."""
+    links: list[BrokenLink] = []
+    for source_index, report in reports.items():
+        ports = report.unreachable_ports if report else [(index, None) for index in reports if index != source_index]
+        links += [BrokenLink(source_index, index, port) for index, port in ports if index in reports]
+    return links
 
 
 def count_link_margin(nodes: Sequence[NodeStatus], broken_links: Collection[BrokenLink]) -> int:

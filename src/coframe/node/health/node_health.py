@@ -57,10 +57,12 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) ->
     )
 
 
-async def fetch_health_and_release(control: ControlClient, node_index: int) -> tuple[NodeHealth | None, str | None]:
-    """Both are None if the node does not answer within ``HEALTH_TIMEOUT_S``."""
+async def fetch_health_and_release(
+    control: ControlClient, node_index: int, timeout_s: float = HEALTH_TIMEOUT_S
+) -> tuple[NodeHealth | None, str | None]:
+    """Both are None if the node does not answer within ``timeout_s``."""
     try:
-        async with asyncio.timeout(HEALTH_TIMEOUT_S), control.open_reply(node_index, HEALTH_PATH) as response:
+        async with asyncio.timeout(timeout_s), control.open_reply(node_index, HEALTH_PATH) as response:
             release = parse_release(response.headers.get(RELEASE_HEADER))
             return decode_message(await response.read(), NodeHealth), release
     except (CoframeError, TimeoutError):

@@ -15,7 +15,7 @@ from coframe.node.state.records import Records
 from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.witnesses import MissingPromises, choose_witnesses, get_witness_name, needs_retired_witness
-from coframe.replay.explanation import MAX_LISTED_NAMES, format_names
+from coframe.replay.names import MAX_LISTED_NAMES, format_names
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 

@@ -17,7 +17,7 @@ from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.balancing import compute_excess_counts, select_balanced_nodes, select_deficits
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH
-from coframe.node.health.links import LINKS_PATH, probe_links
+from coframe.node.health.links import LINKS_PATH, LinkMonitor
 from coframe.node.health.node_health import HEALTH_PATH, measure_health
 from coframe.node.health.probing import PeerProber
 from coframe.node.health.restarts import STARTUP_PATH, Startup, has_started_recently
@@ -99,6 +99,7 @@ class CoreWorker:
         self._stalls = StallFinder(
             runtime.keys, ledger, view, self.peers, self._follower, self._opener, publisher, self._controller
         )
+        self._links = LinkMonitor(runtime, self.peers)
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
             SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
@@ -157,6 +158,9 @@ class CoreWorker:
             await run_until_first(
                 self._follower.run(), self._controller.run(), self._builder.run(), check, is_recovering
             )
+
+    async def monitor_links(self) -> None:
+        await self._links.run()
 
     async def raise_after_rewrite(self) -> None:
         await raise_after_rewrite(self._ledger, self._view)
@@ -238,7 +242,7 @@ class CoreWorker:
         return build_reply(Startup(has_started_recently()))
 
     async def _handle_links(self, _: web.Request) -> web.Response:
-        return build_reply(await probe_links(self._runtime, self.peers.get_answering_nodes().keys()))
+        return build_reply(await self._links.fetch_report())
 
     async def _handle_health(self, _: web.Request) -> web.Response:
         heartbeat, is_full = self.peers.build_heartbeat(), self.peers.is_full
@@ -257,6 +261,7 @@ async def run_core_worker(node_directory: Path) -> None:
             await run_until_first(
                 worker.run(),
                 worker.free_ended_rounds(),
+                worker.monitor_links(),
                 worker.raise_after_rewrite(),
                 resign_while_slow(runtime, worker.peers),
                 PeerProber(runtime.blobs.peers, worker.peers).run(),

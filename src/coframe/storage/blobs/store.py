@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -227,9 +227,8 @@ class BlobStore:
                 await run_compute_task(self.directory.space.request_space)
         return False
 
-    async def count_spare_nodes(self, byte_count: int, node_indices: Iterable[int], local_bytes: int = 0) -> int:
-        """Return how many of the nodes may fail, whichever they are, with ``has_capacity`` still true."""
-        replies = await self.peers.query_nodes(GetStatus(), node_indices, timeout_s=CAPACITY_TIMEOUT_S)
+    def count_spare_nodes(self, byte_count: int, replies: dict[int, Reply], local_bytes: int = 0) -> int:
+        """Return how many of the nodes with ``replies`` to ``GetStatus`` may fail with ``has_capacity`` still true."""
         available = _list_available_bytes(replies)
         return sum(self._can_store(byte_count, local_bytes, available[count:]) for count in range(1, len(available)))
 

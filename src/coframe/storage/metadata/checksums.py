@@ -124,6 +124,11 @@ class ChecksumStore(MetadataStore):
     async def read_change_token(self) -> object:
         return await self.backend.read_change_token()
 
+    async def open_snapshot(self) -> MetadataStore:
+        snapshot = ChecksumStore(await self.backend.open_snapshot(), self._read_replica)
+        snapshot.fence = self.fence
+        return snapshot
+
     async def _read_range(self, key_range: KeyRange) -> Records:
         return await self._read_verified(lambda backend: backend._read_range(key_range))
 

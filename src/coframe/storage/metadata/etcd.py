@@ -100,8 +100,15 @@ class EtcdStore(MetadataStore):
         header = (await self._gateway.call("kv/range", {"key": b"\0"}))["header"]
         return header["cluster_id"], header["revision"]
 
+    async def open_snapshot(self) -> MetadataStore:
+        header = (await self._call_range({"key": b"\0"}))["header"]
+        return _RevisionStore(self, _Snapshot(header["cluster_id"], int(header["revision"]), {}))
+
+    async def _call_range(self, request: dict[str, Any]) -> Reply:
+        return await self._gateway.call("kv/range", request)
+
     async def _read_value(self, request: dict[str, Any]) -> bytes | None:
-        records = (await self._gateway.call("kv/range", request)).get("kvs")
+        records = (await self._call_range(request)).get("kvs")
         return _decode_record(records[0])[1] if records else None
 
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:
@@ -140,7 +147,7 @@ class EtcdStore(MetadataStore):
         request |= {"serializable": True} if is_local else {}
         while True:
             try:
-                reply = await self._gateway.call("kv/range", request)
+                reply = await self._call_range(request)
             except OversizedReplyError:
                 if request["limit"] == 1:
                     raise
@@ -200,3 +207,19 @@ class EtcdStore(MetadataStore):
 
     async def close(self) -> None:
         await self._gateway.aclose()
+
+
+class _RevisionStore(EtcdStore):
+    """Reads this node's replica at one revision, which a linearizable read has shown that it has applied."""
+
+    def __init__(self, store: EtcdStore, snapshot: _Snapshot) -> None:
+        self._gateway, self._batcher, self._write_failures = store._gateway, store._batcher, store._write_failures
+        self._snapshot = snapshot
+
+    async def open_snapshot(self) -> MetadataStore:
+        return self
+
+    async def _call_range(self, request: dict[str, Any]) -> Reply:
+        reply = await super()._call_range(request | {"serializable": True, "revision": self._snapshot.revision})
+        self._snapshot.check_cluster(reply)
+        return reply

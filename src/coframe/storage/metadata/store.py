@@ -78,6 +78,13 @@ class MetadataStore(ABC):
         """Return a value that equals an earlier result only if no write has committed since."""
         return object()
 
+    async def open_snapshot(self) -> "MetadataStore":
+        """Return a store for one request, whose reads cost no round trip and see every write before this call.
+
+        A replicated store answers all of them at one revision. The result needs no ``close``.
+        """
+        return self
+
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return one snapshot of the records whose keys start with ``prefix``, sorted by key."""
         return await self._read_range(compute_prefix_range(prefix))
