@@ -28,13 +28,18 @@ What remains: an episode that no evaluation batch has had, and that moves out of
 A hash holds out a tenth, so a batch of n episodes has no held-out one with probability 0.9ⁿ: 43% for 8, 3.4% for 32 and 0.12% for 64.
 Growing until both sides are present would index about 10 bags instead of 64. But the first sampled batch fixes the hash rule for good, and under it 23% of the sites with 14 bags would never hold one out. So the minimum is 64, checked before any side is assigned.
 
-## Slow episodes in another unit (`known 23`, open)
+## Slow episodes in another unit (`known 23`, partly open)
 
 | Option | Verdict |
 |---|---|
-| Require `action_scale` for all sampled logs | It closes the gap only by the operator's word, refuses every plain `site join` of large logs, and stops every such site of 0.5.0 at its upgrade. |
+| Require `action_scale` for all sampled logs | It closes the gap only by the operator's word, refuses every plain `site join` of large logs, and stops every such site of 0.5.0 at its upgrade. Every operator would then pass `'*=1'`, which also turns off the ambiguity that a fast episode shows today. |
 | Read all action columns in the background | Not built. It takes hours for a million episodes, and the site either trains meanwhile, as now, or has no first receipt for that long. |
 | Leave out episodes that could be slow motion in degrees | Every episode in radians could be. |
+| Leave out episodes outside the pool's ranges until a complete scan ends | Not built. Correct episodes are outside them too (below), so a site would lose them for hours after each addition. |
+| **Check the episodes listed near those outliers** | Chosen. A unit belongs to a recorder, whose episodes are adjacent. It needs no setting, no stored state and no background task, and refuses only logs that a complete check refuses. |
+
+The offsets are the powers of 2 up to 2,048, in both directions: the nearest episodes most surely have the same recorder, and farther ones another task and speed.
+On the six real episodes, against pools of 1, 3 and 5 of the others, 97%, 50% and 33% of the correct episodes were outliers, by at most 1.6 widths. We had guessed that few would be. Their motion around zero, at 0.2% to 4% of its size and in degrees, was outside by at least 3.6 widths in all 374 cases that the threshold of 3 passes. So the farthest outliers are checked, not a random choice.
 
 ## Wrong guesses
 

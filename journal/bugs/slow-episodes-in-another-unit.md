@@ -1,11 +1,15 @@
 # Sampled logs train on slow episodes in another unit until a batch has a fast one
 
-**ID:** `known 23` of 0.5.0. **Found by:** a model reading the journal and the manual.
+**Partly open. ID:** `known 23` of 0.5.0. **Found by:** a model reading the journal and the manual.
 
 **How it showed.** An episode in degrees whose values stay below 5% of the pool's range is trained on. As one batch, the same logs are refused if any episode is fast.
 
 **Cause.** Such an episode has the values of an ordinary one in radians. Only another episode shows the unit, and a sample can lack it.
 
-**Open.** The options are in [sampled-logs-that-change.md](../sampled-logs-that-change.md). Declaring `action_scale` states the unit.
+**Fix.** Before a batch is used, the site checks the episodes that are listed near its outliers, which are the episodes that leave the pool's ranges by over a tenth of their width. A fast one makes the unit ambiguous, as if it had been drawn. An outlier alone refuses nothing. The options are in [sampled-logs-that-change.md](../sampled-logs-that-change.md).
 
-**Test.** `tests/logs/test_sampled_changes.py::test_slow_episode_in_degrees_is_not_trained_on_before_a_batch_has_a_fast_one`, expected to fail.
+**Still open.** A slow episode is trained on if it lies within the pool's ranges, as a velocity in degrees can, if its batch has 16 farther outliers, or if none of the 24 adjacent episodes is fast. Two logs that differ in one unread episode get the same verdict, so only reading all episodes first, or a declared unit, closes that.
+
+**Test.** In `tests/logs/test_sampled_changes.py`: `test_slow_episode_in_degrees_is_not_trained_on_before_a_batch_has_a_fast_one` and `test_episodes_adjacent_to_an_outlier_decide_its_unit`. `test_slow_episode_in_degrees_within_the_ranges_of_the_pool_is_not_trained_on` is expected to fail.
+
+**Cost.** A batch with outliers indexes up to 384 more episodes, or 48 more large bags. One without any, or with a declared unit, indexes none.

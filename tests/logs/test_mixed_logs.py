@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from coframe.datasets import LogError, LogOptions, LogSource, MismatchError, match_logs, open_logs, read_public_data
-from coframe.datasets.episode_units import find_unit_mismatches
+from coframe.datasets.episode_units import check_units
 from coframe.protocol.model_config import MODEL_PRESETS
 from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
 from tests.logs.test_recording_selection import write_aloha
@@ -133,7 +133,7 @@ def test_other_unit_is_found_despite_a_pause_in_the_middle(tmp_path, stem):
         for index, (lift, tilt) in enumerate(values)
     ]
     write_mcap(tmp_path, messages + list_images(np.zeros((192, 4, 4, 3), np.uint8), POOL_CAMERA))
-    assert find_unit_mismatches(open_logs(tmp_path), stem.inputs).keys() == {0}
+    assert check_units(open_logs(tmp_path), stem.inputs).mismatches.keys() == {0}
 
 
 def test_column_that_the_pool_does_not_use_excludes_no_recording(tmp_path, stem):

@@ -4,6 +4,7 @@ import json
 import shutil
 from collections import Counter
 from contextlib import closing, contextmanager, suppress
+from dataclasses import replace as replace_fields
 
 import h5py
 import numpy as np
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from coframe.datasets import LogOptions, LogSource, MismatchError, listing, open_logs
 from coframe.datasets.catalog import Catalog
-from coframe.datasets.reader import StoreUnavailableError
+from coframe.datasets.reader import EpisodeSubset, StoreUnavailableError
 from coframe.site import site_inputs
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.log_usage import load_log_usage
@@ -36,7 +37,7 @@ from tests.logs.test_large_logs import (
     write_files,
 )
 from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides
-from tests.logs.writers import write_random_logs
+from tests.logs.writers import write_lerobot_episodes, write_random_logs
 
 # ruff: noqa: F811 (Parameters name the imported fixtures.)
 
@@ -343,11 +344,49 @@ def test_unit_is_ambiguous_until_the_episode_is_removed_from_its_recording(tmp_p
     assert count_usable_transitions(tmp_path, arms_stem, options) >= ARMS_TRANSITION_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="slow-episodes-in-another-unit: no drawn episode shows the unit"
-)
 def test_slow_episode_in_degrees_is_not_trained_on_before_a_batch_has_a_fast_one(tmp_path, monkeypatch, arms_stem):
     for name, seed, factor in (("0/set", 100, 1), ("1/set", 101, 0.03 * 180 / np.pi), ("1/fast", 102, 180 / np.pi)):
+        two_arms.write_logs(tmp_path / "logs" / name, [seed], factor=factor)
+    draw_directories(monkeypatch, "set", ["set"])
+    with suppress(MismatchError):
+        assert count_usable_transitions(tmp_path, arms_stem) <= ARMS_TRANSITION_COUNT
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+@pytest.mark.parametrize("layout", ["files", "one file", "data set"])
+def test_episodes_adjacent_to_an_outlier_decide_its_unit(tmp_path, monkeypatch, arms_stem, layout, is_mixed):
+    def draw_first_episodes(*arguments, **options):
+        drawn = listing.draw_listing(*arguments[:3])
+        subset = EpisodeSubset(len(factors), frozenset([0, 1]))
+        recordings = drawn.recordings[:2] if layout == "files" else [drawn.recordings[0]._replace(subset=subset)]
+        return replace_fields(drawn, recordings=recordings, has_all_listed=False)
+
+    factors = [1, 1.7, 1.7, 1.7, 1.7, 180 / np.pi if is_mixed else 1]
+    if layout == "data set":
+        episodes = [two_arms.create_episode(seed) for seed in range(len(factors))]
+        episodes = [item | {"action": item["action"] * factor} for item, factor in zip(episodes, factors, strict=True)]
+        write_lerobot_episodes(tmp_path / "logs", episodes, {"action": two_arms.JOINTS}, 30)
+        info = json.loads((info_path := tmp_path / "logs/meta/info.json").read_text())
+        info_path.write_text(json.dumps(info | {"total_episodes": len(factors)}))
+    else:
+        for index, items in enumerate([factors] if layout == "one file" else [[factor] for factor in factors]):
+            write_demos(tmp_path / f"logs/{'a' * (index + 1)}/demos.hdf5", items)
+    lower_limits(monkeypatch)
+    monkeypatch.setattr(site_inputs, "draw_listing", draw_first_episodes)
+    options = replace(ARMS_OPTIONS, action_names=None if layout == "data set" else tuple(two_arms.JOINTS))
+    if is_mixed:
+        with pytest.raises(MismatchError, match="the unit is ambiguous"):
+            count_usable_transitions(tmp_path, arms_stem, options)
+        options = replace(options, action_scale={"*": 1})
+    with open_source(tmp_path, arms_stem, logs=options) as source:
+        assert source.logs.episode_count == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="slow-episodes-in-another-unit: its values are within the pool's ranges"
+)
+def test_slow_episode_in_degrees_within_the_ranges_of_the_pool_is_not_trained_on(tmp_path, monkeypatch, arms_stem):
+    for name, seed, factor in (("0/set", 100, 1), ("1/set", 101, 1), ("1/fast", 102, 180 / np.pi)):
         two_arms.write_logs(tmp_path / "logs" / name, [seed], factor=factor)
     draw_directories(monkeypatch, "set", ["set"])
     with suppress(MismatchError):

@@ -1,7 +1,7 @@
 """Finds the episodes that were recorded in another unit than the pool's, which a sample of all episodes can hide."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -11,14 +11,21 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from coframe.datasets.catalog import Catalog
 from coframe.datasets.discovery import Findings, FoundRecording, find_module_name
 from coframe.datasets.disk_cache import derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import IndexedEpisode
 from coframe.datasets.index import open_logs
+from coframe.datasets.listing import list_adjacent_recordings
 from coframe.datasets.logs import Logs, is_match
 from coframe.datasets.naming import VECTOR_KINDS, VectorKind
 from coframe.datasets.progress import ProgressLog
-from coframe.datasets.ranges import MAX_MAGNITUDE_RATIO, MAX_SAMPLED_MAGNITUDE_RATIO, find_unit_ratio
+from coframe.datasets.ranges import (
+    MAX_MAGNITUDE_RATIO,
+    MAX_SAMPLED_MAGNITUDE_RATIO,
+    compute_range_excess,
+    find_unit_ratio,
+)
 from coframe.datasets.reader import EpisodeSubset, LogError, StoreUnavailableError, Vectors, require_store
 from coframe.datasets.store import parse_source
 from coframe.model.inputs import InputSpecification
@@ -29,6 +36,9 @@ from coframe.storage.record_file import read_record, write_record
 _FRAMES_PER_SEGMENT = 64
 _MAX_SEGMENT_COUNT = 16
 _MAX_RENUMBERING_COUNT = 1024  # The episodes before one of a data set that are checked again with it.
+_MAX_RANGE_EXCESS = 0.1  # In widths of a column's public range. Above it, an episode is an outlier.
+_EPISODES_PER_OUTLIER = 64  # Of a batch. Each checked outlier costs the index of up to 24 adjacent episodes.
+_MIN_OUTLIER_COUNT = 2
 
 _MaxRatios = Sequence[tuple[VectorKind, float]]  # The first that an episode exceeds is reported.
 
@@ -38,6 +48,11 @@ class UnitMismatch(NamedTuple):
     ratio: float  # Of the episode's values to the pool's.
     message: str
     is_undecided: bool = False  # The values are plausible, but only all episodes could show that they have this unit.
+
+
+class UnitCheck(NamedTuple):
+    mismatches: dict[int, UnitMismatch]  # By the episode's index.
+    outliers: dict[int, float]  # The range excess of each other episode that exceeds `_MAX_RANGE_EXCESS`.
 
 
 class UnitAmbiguity(Message, frozen=True):
@@ -75,11 +90,31 @@ def _hash_unit_options(logs: Logs) -> str:
     return hash_bytes(msgspec.json.encode([getattr(logs.options, name) for name in names]))
 
 
+def _find_drawn_recording(logs: Logs, episode: IndexedEpisode) -> tuple[FoundRecording, int | None]:
+    """Also return the episode's index, if the recording is a data set."""
+    found = next(found for found in logs.listing.recordings if str(found.paths[0]) == episode.path)
+    return found, int(episode.name) if found.module_name == "lerobot" else None
+
+
+def _index_recordings(logs: Logs, sources: tuple[Path, ...], recordings: Sequence[FoundRecording]) -> Logs:
+    """Index `recordings` with the options and the columns of `logs`."""
+    indexed = open_logs(
+        replace(logs.listing, sources=sources, recordings=recordings, findings=Findings()),
+        logs.options,
+        allow_any_camera=True,
+        index_cache=logs.index_cache,
+        used_columns=(logs.actions, logs.states),
+        selection=logs.required_selection,
+    )
+    return replace(indexed, actions=logs.actions, states=logs.states)
+
+
 class UnitAmbiguityFile:
     """Keeps the ambiguity that one batch has shown, because other batches lack that episode."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, catalog: Catalog) -> None:
+        """`catalog` is the one that the batches are drawn from."""
+        self._path, self._catalog = path, catalog
 
     def load_message(self, logs: Logs) -> str | None:
         """Return None unless `logs` are a sample, their sources have the episode, and their options are the same."""
@@ -106,34 +141,52 @@ class UnitAmbiguityFile:
                 return
             if (version := _describe_version(record, found)) == record.files_version:
                 return
-            sources = tuple(source.absolute() for source in logs.listing.sources)
-            indexed = open_logs(
-                replace(logs.listing, sources=sources, recordings=[found], findings=Findings()),
-                logs.options,
-                allow_any_camera=True,
-                index_cache=logs.index_cache,
-                used_columns=(logs.actions, logs.states),
-                selection=logs.required_selection,
-            )
+            indexed = _index_recordings(logs, tuple(source.absolute() for source in logs.listing.sources), [found])
         except StoreUnavailableError:
             raise
         except (FileNotFoundError, IntegrityError, LogError):  # An unreadable recording can still have the episode.
             return
         with require_store():
-            mismatches = find_unit_mismatches(replace(indexed, actions=logs.actions, states=logs.states), inputs)
+            mismatches = check_units(indexed, inputs).mismatches
         if any(item.ratio > 1 and not item.is_undecided for item in mismatches.values()):
             write_record(self._path, msgspec.structs.replace(record, files_version=version))
         else:
             self._path.unlink(missing_ok=True)
 
+    def check_adjacent_episodes(self, logs: Logs, inputs: InputSpecification, outliers: Mapping[int, float]) -> None:
+        """Store the ambiguity if an episode in a larger unit is listed near one of the farthest `outliers`.
+
+        An outlier can be slow motion in that unit. The episodes of one recorder are adjacent, and share their unit.
+        """
+        max_count = max(_MIN_OUTLIER_COUNT, logs.episode_count // _EPISODES_PER_OUTLIER)
+        indices = sorted(outliers, key=outliers.__getitem__, reverse=True)[:max_count]
+        origins = [_find_drawn_recording(logs, logs.episodes[index]) for index in indices]
+        try:
+            with require_store():
+                if not (recordings := list_adjacent_recordings(self._catalog, origins, logs.options, logs.index_cache)):
+                    return
+                adjacent = _index_recordings(
+                    replace(logs, required_selection=logs.selection), logs.listing.sources, recordings
+                )
+                mismatches = check_units(adjacent, inputs).mismatches
+        except StoreUnavailableError:
+            raise
+        except LogError:  # No adjacent episode is usable.
+            return
+        for index, item in mismatches.items():
+            if item.ratio > 1 and not item.is_undecided and not has_declared_unit(logs, item.kind):
+                advice = format_unit_advice(item, "the others have")
+                message = f"an episode has another unit than the others, so the unit is ambiguous. {advice}"
+                return self.save_message(adjacent, adjacent.episodes[index], message)
+
     def save_message(self, logs: Logs, episode: IndexedEpisode, message: str) -> None:
-        found = next(found for found in logs.listing.recordings if str(found.paths[0]) == episode.path)
+        found, episode_index = _find_drawn_recording(logs, episode)
         record = UnitAmbiguity(
             _hash_unit_options(logs),
             os.fsencode(str(episode.source.reader.list_files(episode.location)[0].absolute())),
             message.encode(errors="replace").decode(),
             tuple(os.fsencode(str(path.absolute())) for path in found.paths),
-            int(episode.name) if found.module_name == "lerobot" else None,
+            episode_index,
         )
         write_record(self._path, record)
 
@@ -142,6 +195,13 @@ def has_declared_unit(logs: Logs, kind: VectorKind) -> bool:
     """Whether the scale of `kind` has a factor, which may be 1, for each column."""
     patterns, names = getattr(logs.options, f"{kind}_scale"), getattr(logs, f"{kind}s").names
     return all(any(is_match(name, pattern) for pattern in patterns) for name in names)
+
+
+def format_unit_advice(mismatch: UnitMismatch, subject: str) -> str:
+    return (
+        f"{mismatch.message}. If {subject} the pool's unit, set "
+        f"{mismatch.kind}_scale = {{ \"*\" = 1 }} under [logs], or pass --{mismatch.kind}-scale '*=1'"
+    )
 
 
 def _find_mismatch(
@@ -157,31 +217,36 @@ def _find_mismatch(
 
 def _describe_episode(
     logs: Logs, inputs: InputSpecification, episode: IndexedEpisode, max_ratios: _MaxRatios
-) -> UnitMismatch | None:
-    """Read one segment, and more only if the robot may be at rest in it: its values are implausible or constant."""
+) -> tuple[UnitMismatch | None, float]:
+    """Read one segment, and more only if the robot may be at rest in it: its values are implausible or constant.
+
+    Also return the range excess of the vectors whose unit only a complete check could confirm.
+    """
 
     def read_segment(start: int) -> Vectors:
         return logs.read_vectors(episode, range(episode.frame_count)[start : start + _FRAMES_PER_SEGMENT])
 
     if not (starts := range(0, episode.frame_count, _FRAMES_PER_SEGMENT)):
-        return None
-    middle = read_segment(starts[(len(starts) - 1) // 2])
-    if not np.allclose(middle.actions, middle.actions[0]) and not _find_mismatch(inputs, episode, [middle], max_ratios):
-        return None
-    segments = [*map(read_segment, starts[:: -(-len(starts) // _MAX_SEGMENT_COUNT)])]
-    return _find_mismatch(inputs, episode, segments, max_ratios)
+        return None, 0.0
+    segments, mismatch = [middle := read_segment(starts[(len(starts) - 1) // 2])], None
+    if np.allclose(middle.actions, middle.actions[0]) or _find_mismatch(inputs, episode, segments, max_ratios):
+        segments = [*map(read_segment, starts[:: -(-len(starts) // _MAX_SEGMENT_COUNT)])]
+        mismatch = _find_mismatch(inputs, episode, segments, max_ratios)
+    names = [f"{kind}s" for kind, max_ratio in max_ratios if max_ratio < MAX_MAGNITUDE_RATIO]
+    excesses = (compute_range_excess(getattr(item, name), getattr(inputs, name)) for name in names for item in segments)
+    return mismatch, max(excesses, default=0.0)
 
 
-def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, UnitMismatch]:
-    """Return the mismatch of each such episode, by its index. With an index cache, unchanged episodes are not read."""
-    problems, cache = {}, logs.index_cache
+def check_units(logs: Logs, inputs: InputSpecification) -> UnitCheck:
+    """Compare each episode with the pool's ranges. With an index cache, unchanged episodes are not read."""
+    result, cache = UnitCheck({}, {}), logs.index_cache
     max_ratios = [(kind, MAX_MAGNITUDE_RATIO) for kind in VECTOR_KINDS]
     if not logs.listing.is_complete:
         max_ratios += [
             (kind, MAX_SAMPLED_MAGNITUDE_RATIO) for kind in VECTOR_KINDS if not has_declared_unit(logs, kind)
         ]
     names = logs.actions.names, logs.states.names
-    prefix = derive_key("unit mismatches", logs.path, logs.options, names, inputs, max_ratios)
+    prefix = derive_key("unit check", logs.path, logs.options, names, inputs, max_ratios)
     progress = ProgressLog("checking units", total=logs.episode_count)
     for index, episode in enumerate(logs.episodes):
         progress.report_count(index)
@@ -190,6 +255,9 @@ def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, Un
         version = derive_key(files, episode.frame_count, episode.source[1:])
         key = prefix + logs.episodes.ids[index].tobytes()
         with suppress(LogError):  # Training reports each unreadable clip.
-            if problem := cache.load_or_compute(key, version, describe) if cache else describe():
-                problems[index] = problem
-    return problems
+            mismatch, excess = cache.load_or_compute(key, version, describe) if cache else describe()
+            if mismatch:
+                result.mismatches[index] = mismatch
+            elif excess > _MAX_RANGE_EXCESS:
+                result.outliers[index] = excess
+    return result

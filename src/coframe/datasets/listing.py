@@ -34,6 +34,7 @@ _BATCH_SIZE = 8e9  # In bytes of files. The cost of indexing a bag grows with it
 _MIN_BATCH_SHARE = 1 / 16  # Of BATCH_EPISODE_COUNT, however large the files are.
 _NAMED_SHARE = 1 / 4  # Of a batch: what is added for the episodes that `held_out` names.
 _RUN_LENGTH = 16  # Consecutive episodes of a data set share their files.
+_ADJACENT_OFFSETS = np.outer((-1, 1), 2 ** np.arange(12)).ravel()  # A recorder's run of episodes can have any length.
 
 
 @dataclass(frozen=True)
@@ -228,6 +229,33 @@ class _NamedSampler(_Sampler):
             recordings += whole if thinned is None else thinned
             recordings += self._draw_contained_episodes(pattern, entries, drawn)
         return recordings
+
+
+def list_adjacent_recordings(
+    catalog: Catalog, origins: Sequence[tuple[FoundRecording, int | None]], options: LogOptions, cache: DiskCache | None
+) -> list[FoundRecording]:
+    """Return the episodes at `_ADJACENT_OFFSETS` from each origin in its page, and a sample of large HDF5 files.
+
+    An origin is a drawn recording, and the index of an episode if that recording is a data set.
+    """
+    sampler, recordings = _Sampler(options, cache, np.random.default_rng(0)), list[FoundRecording]()
+    for source, page in catalog.list_pages():
+        names, counts = page.decode_names(), page.entries["episode_count"].astype(np.int64)
+        starts = np.append(0, np.cumsum(counts))
+        for origin, episode_index in origins:
+            if not (path := origin.paths[0]).is_relative_to(source):
+                continue
+            if (name := "" if path == source else str(path.relative_to(source))) not in names:
+                continue
+            offsets = np.append(_ADJACENT_OFFSETS, 0) if origin.subset else _ADJACENT_OFFSETS
+            positions = starts[names.index(name)] + (episode_index or 0) + offsets
+            for position in positions[(positions >= 0) & (positions < starts[-1])].tolist():
+                index = int(np.searchsorted(starts, position, side="right")) - 1
+                subset = EpisodeSubset(int(counts[index]), frozenset([position - int(starts[index])]))
+                for found in sampler.inspect_entry(source, page, names[index], index):
+                    recordings.append(found._replace(subset=subset) if found.module_name == "lerobot" else found)
+    recordings = _add_recordings([], recordings)
+    return sampler.thin_files(recordings, len(_ADJACENT_OFFSETS) * len(origins)) or recordings
 
 
 def draw_listing(

@@ -11,7 +11,7 @@ import numpy as np
 
 from coframe.datasets.clock_columns import assume_clock_inputs, has_clock_note
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys
-from coframe.datasets.episode_units import UnitAmbiguityFile, UnitMismatch, find_unit_mismatches, has_declared_unit
+from coframe.datasets.episode_units import UnitAmbiguityFile, check_units, format_unit_advice, has_declared_unit
 from coframe.datasets.index import open_logs
 from coframe.datasets.logs import Logs, get_column_factor
 from coframe.datasets.naming import (
@@ -104,13 +104,6 @@ def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
         if used_names:
             medians.append(median_low(abs(get_column_factor(name, scale)) for name in used_names))
     return min(medians, default=1.0)
-
-
-def _format_unit_advice(mismatch: UnitMismatch, subject: str) -> str:
-    return (
-        f"{mismatch.message}. If {subject} the pool's unit, set "
-        f"{mismatch.kind}_scale = {{ \"*\" = 1 }} under [logs], or pass --{mismatch.kind}-scale '*=1'"
-    )
 
 
 class _Matcher:
@@ -316,7 +309,7 @@ class _Matcher:
         Small values are also those of an idle robot, so they count toward a refusal only if a scale can cause them.
         Large ones make the unit ambiguous unless the options declare it: slow motion in degrees passes for radians.
         """
-        logs, found = self.logs, find_unit_mismatches(self.logs, inputs)
+        logs, (found, outliers) = self.logs, check_units(self.logs, inputs)
         problems = {index: item for index, item in found.items() if not item.is_undecided}
         summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
         messages = [problem.message for problem in problems.values()]
@@ -329,9 +322,12 @@ class _Matcher:
         ambiguity = ambiguity_file.load_message(logs) if ambiguity_file else None
         for index, item in problems.items():
             if ambiguity is None and item.ratio > 1 and not has_declared_unit(logs, item.kind):
-                ambiguity = f"{summary}, so the unit is ambiguous. {_format_unit_advice(item, 'the others have')}"
+                ambiguity = f"{summary}, so the unit is ambiguous. {format_unit_advice(item, 'the others have')}"
                 if ambiguity_file and not logs.listing.is_complete:
                     ambiguity_file.save_message(logs, logs.episodes[index], ambiguity)
+        if ambiguity_file and ambiguity is None and outliers:
+            ambiguity_file.check_adjacent_episodes(logs, inputs, outliers)
+            ambiguity = ambiguity_file.load_message(logs)
         if is_excluded.all() and len({(item.kind, item.ratio > 1) for item in problems.values()}) == 1:
             return (
                 f"no episode has the pool's unit: {messages[0]}. If the values are right, set `check_ranges` to false"
@@ -347,7 +343,7 @@ class _Matcher:
         else:
             is_ambiguous = np.isin(np.arange(logs.episode_count), undecided)
             if undecided:
-                advice = _format_unit_advice(found[undecided[0]], "all episodes have")
+                advice = format_unit_advice(found[undecided[0]], "all episodes have")
                 ambiguity = f"a sample cannot tell large values from slow motion in another unit. {advice}"
         if (is_excluded := is_excluded | is_ambiguous).all():
             return ambiguity

@@ -69,6 +69,14 @@ def find_unit_ratio(values: Values, columns: Sequence[InputColumn], max_ratio: f
     return float(np.median(ratios[is_small])) if is_small.sum() > _MIN_SMALL_SHARE * is_comparable.sum() else None
 
 
+def compute_range_excess(values: Values, columns: Sequence[InputColumn]) -> float:
+    """Return the largest distance of `values` [frame, column] from a column's public range, in widths of that range."""
+    if not columns:
+        return 0.0
+    minima, maxima = np.array([(column.minimum, column.maximum) for column in columns]).T
+    return float((np.abs(values - values.clip(minima, maxima)) / _compute_range_widths(columns)).max())
+
+
 def _advise_conversion(kind: VectorKind, patterns: Sequence[str], ratios: Values, is_scaled: bool) -> str:
     """Print an option only if it fits every column. A ratio also depends on the task, so it proves no unit."""
     errors = {factor: np.abs(np.log(factor * ratios)).max() for factor in _UNIT_CONVERSIONS}

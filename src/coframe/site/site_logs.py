@@ -298,7 +298,7 @@ class SiteLogs:
             on_batch_match=partial(delete_unmatched_batch, settings, self._index_cache),
             ambiguity_file=None
             if self._split
-            else UnitAmbiguityFile(self._record_directory / UNIT_AMBIGUITY_FILE_NAME),
+            else UnitAmbiguityFile(self._record_directory / UNIT_AMBIGUITY_FILE_NAME, index.catalog),
         )
 
     def _open_source(self, stem: Stem) -> LogSource:
