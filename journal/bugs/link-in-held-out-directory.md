@@ -1,13 +1,14 @@
-# A link inside a held-out directory is trained on
+# A link inside a held-out directory was trained on
 
-**Open. Found by:** a model testing [the fix of patterns that name links](held-out-link-names-nothing.md).
+**Found by:** a model testing [the fix of patterns that name links](held-out-link-names-nothing.md). Another read that a wildcard in a link's name has the same effect.
 
-**How it shows.** `held_out` is `validation`, which has 4 episodes of its own and the link `validation/day1` to `../day1`, with 4 more. The site holds out 4 and trains on the others, in small and in sampled logs. If the pattern names any other episode, the only message is the count of ignored links.
+**How it showed.** `held_out` is `validation`, which has 4 episodes of its own and the link `validation/day1` to `../day1`, with 4 more. The site held out 4 and trained on the others, in small and in sampled logs. The pattern `valid*` missed the link `validation` if its target was listed first.
 
-**Cause.** A listing visits each directory once, under the first name that it meets, and `day1` sorts before `validation`. Only the links in the pattern itself, before its first wildcard, are resolved.
+**Cause.** A listing visits each directory once, under the first name that it meets. Only the links in the pattern itself, before its first wildcard, were resolved.
 
-**Why it is open.** No fix was tried. The catalog's pages would have to store each skipped link with its target, so that patterns can be compared with both. Searching the named directories for links would list them again for each batch.
+**Fix.** The catalog's pages store every link to a directory, and a pattern is compared with each path of a recording. Rewriting the patterns instead would give `*test*` one form for each link. A link to a directory above itself is ignored, since it would hold out everything.
+Two more gaps had the same effect. A partial or stored listing can lack the link, so the site then searches the named directories once. And a new link changes no file, so it caused no rescan and left its target's cached clips in use.
 
-**Workaround.** Add the link, as in `validation/day1`, or its target to `held_out`. Links to files are held out correctly.
+**Test.** In `tests/logs/test_sampled_changes.py`: `test_pattern_names_the_target_of_a_link_in_its_directory` and the two after it.
 
-**Test.** `tests/logs/test_sampled_changes.py::test_pattern_names_the_target_of_a_link_in_its_directory`, an expected failure.
+**Cost.** One `lstat` for each listed directory. With `held_out`, a start reads the named directories' entries once more.

@@ -143,17 +143,51 @@ def test_pattern_names_a_second_link_to_a_directory_outside_the_source(tmp_path,
         assert source.held_out_episode_count == 8
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="link-in-held-out-directory: a directory that is listed under another path is trained on",
-)
 def test_pattern_names_the_target_of_a_link_in_its_directory(tmp_path):
     for index, name in enumerate(("day1", "day2", "validation/day3")):
         write_random_logs(tmp_path / f"logs/{name}/demos.hdf5", 1, FRAME_COUNT, index)
     (tmp_path / "logs/validation/day1").symlink_to("../day1")
     training_frames, _ = read_sides(tmp_path, logs=LogOptions(held_out=("validation",)))
     assert training_frames == read_frames(tmp_path / "logs/day2")
+
+
+@pytest.mark.parametrize("listing_state", ["one batch", "complete", "partial"])
+@pytest.mark.parametrize(
+    ("pattern", "links"),
+    [
+        ("validation", {"validation/day1": "../0day", "validation/parent": ".."}),
+        ("valid*", {"validation": "0day"}),
+        ("v*/day?/*/*.hdf5", {"validation/day1": "../0day"}),
+        ("validation", {"../volume/day1": "../logs/0day", "0latest": "../volume", "validation": "../volume"}),
+        ("validation", {"validation/week": "../week", "week/day1": "../0day", "week/back": "../validation"}),
+    ],
+    ids=["inside", "wildcard", "wildcards and inside", "second link", "cycle"],
+)
+def test_pattern_names_every_path_of_a_directory(tmp_path, logs_directory, monkeypatch, pattern, links, listing_state):
+    write_files(logs_directory / "0day", range(1000, 1008))
+    named_frames = read_frames(logs_directory / "0day")
+    for name, target in links.items():
+        (logs_directory / name).parent.mkdir(exist_ok=True)
+        (logs_directory / name).symlink_to(target)
+    if listing_state != "one batch":
+        lower_limits(monkeypatch)
+    if listing_state == "partial":
+        monkeypatch.setattr(site_inputs, "LISTING_TIMEOUT_S", 0)
+    with open_source(tmp_path, logs=LogOptions(held_out=(pattern,))) as source:
+        assert source.logs.listing.is_listed == (listing_state != "partial")
+        assert source.held_out_episode_count == 8
+        assert named_frames.isdisjoint(collect_training_frames(source, 2))
+
+
+def test_new_link_in_a_held_out_directory_removes_its_target_from_the_buffer(tmp_path, logs_directory, monkeypatch):
+    write_files(logs_directory / "validation", range(1000, 1008))
+    linked_frames = read_frames(logs_directory / "1")
+    lower_limits(monkeypatch)
+    with open_daemon_logs(tmp_path, logs_directory, logs=LogOptions(held_out=("validation",))) as logs:
+        logs.select_stem(STEM).fill_cache(1500, b"")
+        assert linked_frames & collect_buffered_frames(logs.select_stem(STEM))
+        (logs_directory / "validation/day1").symlink_to("../1")
+        assert linked_frames.isdisjoint(collect_buffered_frames(complete_rescan(logs)))
 
 
 def test_glob_pattern_does_not_match_a_directory_above_the_source(tmp_path, logs_directory, monkeypatch):

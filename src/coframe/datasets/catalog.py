@@ -13,10 +13,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.directory_links import DirectoryLinks, Link, find_named_links
 from coframe.datasets.discovery import Findings, ListedEntry, iterate_entries
 from coframe.datasets.disk_cache import DiskCache, derive_key
 from coframe.datasets.progress import ProgressLog
 from coframe.datasets.reader import LogError, require_store
+from coframe.datasets.store import StorePath
 
 PAGE_ENTRY_COUNT = 4096
 # A page ends with a directory, so that it has all files of a split bag, unless it would exceed this.
@@ -72,7 +74,7 @@ class _SourceCatalog:
         self.is_restored = bool(self.complete_pages)  # No pass of this process has ended.
 
     def _get_key(self, kind: str, index: int) -> bytes:
-        return derive_key("catalog", str(self.source.absolute()), kind, index)
+        return derive_key("catalog pages", str(self.source.absolute()), kind, index)
 
     def _load_pages(self, kind: str) -> list[Page]:
         """Return the stored pages that continue each other. Another process can have written later ones."""
@@ -118,6 +120,7 @@ class Catalog:
         """List each source that has no stored pages for up to `timeout_s` in all. Raises LogError if none exists."""
         self.sources = tuple(sources)
         self._catalogs = [_SourceCatalog(source, cache) for source in sources]
+        self._named_links: dict[tuple[str, ...], list[Link]] = {}  # By the patterns of `held_out`.
         unlisted = [item for item in self._catalogs if not (item.complete_pages or item.pending_pages)]
         self._list_sources(unlisted, timeout_s / len(sources))
 
@@ -153,6 +156,20 @@ class Catalog:
 
     def list_pages(self) -> list[tuple[Path, Page]]:
         return [(item.source, page) for item in self._catalogs for page in item.complete_pages or item.pending_pages]
+
+    def list_links(self) -> list[Link]:
+        return [link for _, page in self.list_pages() for link in page.findings.links]
+
+    def find_links(self, patterns: tuple[str, ...]) -> DirectoryLinks:
+        """A partial or stored listing can lack links, so the directories that `patterns` name are searched once."""
+        if not patterns:
+            return DirectoryLinks()
+        if self.is_current:
+            return DirectoryLinks(self.sources, self.list_links())
+        if patterns not in self._named_links:
+            sources = (source for source in self.sources if not isinstance(source, StorePath) and source.is_dir())
+            self._named_links[patterns] = [link for source in sources for link in find_named_links(source, patterns)]
+        return DirectoryLinks(self.sources, self.list_links() + self._named_links[patterns])
 
     def derive_fingerprint(self) -> bytes:
         """Return a value that changes with the name, the size or the time of any entry."""

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from coframe.datasets.assumptions import LeftOut
+from coframe.datasets.directory_links import Link, describe_link
 from coframe.datasets.disk_cache import DiskCache, load_or_read
 from coframe.datasets.reader import EpisodeSubset, LogError, attribute_errors
 from coframe.datasets.store import StorePath
@@ -87,6 +88,7 @@ class Findings:
     notes: dict[str, None] = field(default_factory=dict)  # An ordered set.
     dropped_frames: Counter[str] = field(default_factory=Counter)  # By cause.
     ignored_files: Counter[str] = field(default_factory=Counter)  # By cause.
+    links: list[Link] = field(default_factory=list)  # To directories, whether they are followed or not. Only in a page.
 
     def add_note(self, note: str) -> None:
         self.notes[note] = None
@@ -190,10 +192,13 @@ def _walk_directory(
             status = os.stat(path)
         if not status or not stat.S_ISDIR(status.st_mode):
             yield from _list_file(name, path.rpartition("/")[2], status, findings)
-        elif (status.st_dev, status.st_ino) in visited:
+            return
+        if is_link := os.path.islink(path):
+            findings.links.append(describe_link(path))
+        if (status.st_dev, status.st_ino) in visited:
             findings.ignored_files["it links to a directory that is already read"] += 1
         else:
-            if len(visited) < _MAX_VISITED_COUNT or os.path.islink(path):
+            if len(visited) < _MAX_VISITED_COUNT or is_link:
                 visited.add((status.st_dev, status.st_ino))
             if os.path.isfile(info_path := f"{path}/meta/info.json"):
                 yield _list_data_set(name, Path(info_path))

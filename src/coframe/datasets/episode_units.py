@@ -177,7 +177,8 @@ class UnitAmbiguityFile:
             if item.ratio > 1 and not item.is_undecided and not has_declared_unit(logs, item.kind):
                 advice = format_unit_advice(item, "the others have")
                 message = f"an episode has another unit than the others, so the unit is ambiguous. {advice}"
-                return self.save_message(adjacent, adjacent.episodes[index], message)
+                self.save_message(adjacent, adjacent.episodes[index], message)
+                return
 
     def save_message(self, logs: Logs, episode: IndexedEpisode, message: str) -> None:
         found, episode_index = _find_drawn_recording(logs, episode)

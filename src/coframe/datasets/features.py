@@ -4,6 +4,7 @@ import struct
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext
 from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -109,9 +110,18 @@ class FeatureReader:
         def is_current(clip: _CachedClip) -> bool:
             if (origin := clip.features.origin) is None or not any(map(origin.path.is_relative_to, sources)):
                 return False
-            return self._has_action_keys(clip) and is_unchanged(origin)
+            return self._has_action_keys(clip) and not is_named(origin.path) and is_unchanged(origin)
 
-        is_unchanged = create_origin_check()
+        @lru_cache(None)
+        def is_named(path: Path) -> bool:
+            """A new link can make a recording held out without changing its files."""
+            if not logs.listing.links:
+                return False
+            source = next(source for source in logs.listing.sources if path.is_relative_to(source.absolute()))
+            return any(match_patterns(source / path.relative_to(source.absolute()), set()))
+
+        logs, is_unchanged = self.reader.logs, create_origin_check()
+        match_patterns = logs.create_matcher(logs.options.held_out)
         sources, stale_count = [source.absolute() for source in self.reader.logs.listing.sources], 0
         for key in reversed(self._list_keys()):
             if self._cache and (clip := self._cache.load_value(key, b"")) and is_current(clip):

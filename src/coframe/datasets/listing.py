@@ -4,7 +4,7 @@ import fnmatch
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.datasets.catalog import Catalog, Page
+from coframe.datasets.directory_links import DirectoryLinks
 from coframe.datasets.discovery import (
     BAG_MODULE,
     Findings,
@@ -45,6 +46,7 @@ class Listing:
     has_all_listed: bool  # It has every episode of the catalog. Otherwise it is a random sample.
     is_listed: bool  # The catalog has every recording of the sources.
     sampled_patterns: frozenset[str] = frozenset()  # Those of `held_out` that name more episodes than were drawn.
+    links: DirectoryLinks = field(default_factory=DirectoryLinks)  # Empty unless `held_out` is set.
 
     @property
     def is_complete(self) -> bool:
@@ -218,10 +220,10 @@ class _NamedSampler(_Sampler):
             for module_name, path, count, index in chosen
         ]
 
-    def draw_episodes(self, drawn: Sequence[FoundRecording]) -> list[FoundRecording]:
+    def draw_episodes(self, drawn: Sequence[FoundRecording], links: DirectoryLinks) -> list[FoundRecording]:
         """`drawn` has the other recordings of the batch."""
         recordings = list[FoundRecording]()
-        for pattern, entries in find_named_entries(self._pages, self._patterns).items():
+        for pattern, entries in find_named_entries(self._pages, self._patterns, links).items():
             whole, is_sample = self._draw_entries(entries.whole)
             thinned = self.thin_files(whole, self._max_count)
             if is_sample or thinned is not None:
@@ -279,6 +281,7 @@ def draw_listing(
         return (weights or SamplingWeights()).compute_weights(source, newest_time_s - page.entries["time_s"])
 
     is_listed, pages, sampler = catalog.is_complete, catalog.list_pages(), _Sampler(options, cache, generator)
+    links = catalog.find_links(tuple(map(str, options.held_out)))
     episode_count = sum(int(page.entries["episode_count"].sum()) for _, page in pages)
     total_size = sum(float(page.entries["size"].sum()) for _, page in pages)
     affordable_count = max(_MIN_BATCH_SHARE * BATCH_EPISODE_COUNT, _BATCH_SIZE * episode_count / max(total_size, 1))
@@ -308,6 +311,6 @@ def draw_listing(
             recordings, has_all = thinned, False
         if finds_held_out and options.held_out and not has_all:
             named_sampler = _NamedSampler(options, cache, generator, pages, _NAMED_SHARE * drawn_count)
-            recordings = _add_recordings(recordings, named_sampler.draw_episodes(drawn))
+            recordings = _add_recordings(recordings, named_sampler.draw_episodes(drawn, links))
             sampled_patterns = frozenset(named_sampler.sampled_patterns)
-    return Listing(catalog.sources, recordings, sampler.findings, has_all, is_listed, sampled_patterns)
+    return Listing(catalog.sources, recordings, sampler.findings, has_all, is_listed, sampled_patterns, links)

@@ -1,7 +1,7 @@
 """An opened set of logs: its episodes, with the same named columns for all of them."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 from functools import cache, partial
@@ -154,25 +154,37 @@ class Logs:
         """Return the indices of the episodes that each of `patterns` names, and the patterns that name none.
 
         A pattern matches an episode's name, RECORDING/NAME, or the path of the recording or of a directory above it,
-        as listed or without symbolic links.
+        as listed, without symbolic links, or through any link.
         """
-        indices, list_forms = {str(pattern): list[int]() for pattern in patterns}, cache(list_pattern_forms)
+        indices, match_patterns = {str(pattern): list[int]() for pattern in patterns}, self.create_matcher(patterns)
         for index, episode in enumerate(self.episodes if patterns else ()):
-            source = self.listing.find_source(listed_path := parse_source(episode.path))
             episode_names = {episode.name, re.sub(r"(:\d+)?(@\d+)?$", "", episode.name)}  # Also that of a whole bag.
-            names, target_names = set(episode_names), set[str]()
-            for path in {listed_path, resolve_links(source, listed_path)}:
+            for pattern in match_patterns(parse_source(episode.path), episode_names):
+                indices[pattern].append(index)
+        return indices, sorted(pattern for pattern, named_indices in indices.items() if not named_indices)
+
+    def create_matcher(self, patterns: Sequence[str | int]) -> Callable[[Path, Set[str]], Iterator[str]]:
+        """Return a function that yields those of `patterns` that name a recording's path, or one of its episodes."""
+
+        def match_patterns(listed_path: Path, episode_names: Set[str]) -> Iterator[str]:
+            source, names, target_names = self.listing.find_source(listed_path), set(episode_names), set[str]()
+            aliases = self.listing.links.list_aliases(source, str(listed_path))
+            aliases += [f"{item}/{listed_path.name}" for item in list_aliases(source, str(listed_path.parent))]
+            alias_paths = (source / Path(alias).relative_to(source.absolute()) for alias in aliases)
+            for path in {listed_path, resolve_links(source, listed_path), *alias_paths}:
                 if not path.is_relative_to(source):  # Only a resolved pattern is compared with such a target.
                     target_names = {*map(str, (path, *path.parents, *(path / name for name in episode_names)))}
                     continue
                 recording = Path(source.absolute().name if path == source else path.relative_to(source))
                 paths = [recording, *recording.parents[:-1], *(recording / name for name in episode_names)]
                 names |= {str(root / item) for item in paths for root in (Path(), source.absolute())}
-            for pattern, named_indices in indices.items():
+            for pattern in dict.fromkeys(map(str, patterns)):
                 forms = list_forms(pattern, source)
                 if any(starmap(is_match, chain(product(names, forms), product(target_names, forms[1:])))):
-                    named_indices.append(index)
-        return indices, sorted(pattern for pattern, named_indices in indices.items() if not named_indices)
+                    yield pattern
+
+        list_forms, list_aliases = cache(list_pattern_forms), cache(self.listing.links.list_aliases)
+        return match_patterns
 
     def read_vectors(self, episode: IndexedEpisode, frames: range) -> Vectors:
         """Return finite values, scaled, in the order of `actions.names` and `states.names`."""

@@ -6,11 +6,12 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
 from coframe.datasets.catalog import Page
+from coframe.datasets.directory_links import DirectoryLinks
 from coframe.datasets.store import StorePath
 
 _INDEX_PATTERN = re.compile(r"[\d*?\[\]!-]+", re.ASCII)
@@ -56,21 +57,27 @@ def list_pattern_forms(pattern: str, source: Path) -> list[str]:
     return [pattern, glob.escape(str(target.absolute())) + pattern.removeprefix(literal)]
 
 
-def _iterate_paths(source: Path, page: Page) -> Iterator[tuple[int, str]]:
-    """Yield each entry's index with its absolute path, and again with the resolved path if a directory is a link."""
+def _iterate_paths(source: Path, page: Page, links: DirectoryLinks) -> Iterator[tuple[int, str]]:
+    """Yield each entry's index with its absolute path, its resolved path if a directory is a link, and its aliases."""
 
     @lru_cache(256)
     def has_link(directory: str) -> bool:
         return len(directory) > len(root) and (os.path.islink(directory) or has_link(directory.rpartition("/")[0]))
 
+    list_aliases = lru_cache(256)(partial(links.list_aliases, source))
     root, is_local = str(source.absolute()), not isinstance(source, StorePath)
     for index, (name, is_data_set) in enumerate(zip(page.decode_names(), page.entries["is_data_set"], strict=True)):
         yield index, (path := f"{root}/{name}" if name else root)
-        if is_local and has_link(path if is_data_set else path.rpartition("/")[0]):
+        directory = path if is_data_set else path.rpartition("/")[0]
+        if is_local and has_link(directory):
             yield index, str(resolve_links(source, source / name).absolute())
+        for alias in list_aliases(directory):
+            yield index, alias + path.removeprefix(directory)
 
 
-def find_named_entries(pages: Sequence[tuple[Path, Page]], patterns: Sequence[str]) -> dict[str, NamedEntries]:
+def find_named_entries(
+    pages: Sequence[tuple[Path, Page]], patterns: Sequence[str], links: DirectoryLinks
+) -> dict[str, NamedEntries]:
     @lru_cache(1)
     def compile_expressions(root: Path) -> tuple[re.Pattern[str], list[list[re.Pattern[str]]]]:
         pairs = []
@@ -84,7 +91,7 @@ def find_named_entries(pages: Sequence[tuple[Path, Page]], patterns: Sequence[st
         is_recording = len(page.entries) == 1 and page.decode_names() == [""]
         root = source.absolute().parent if is_recording else source.absolute()
         any_pattern, pairs = compile_expressions(root)
-        for index, path in (item for item in _iterate_paths(source, page) if any_pattern.match(item[1])):
+        for index, path in (item for item in _iterate_paths(source, page, links) if any_pattern.match(item[1])):
             for entries, (whole, container) in zip(named.values(), pairs, strict=True):
                 if (is_whole := whole.match(path)) or container.match(path):
                     indices = (entries.whole if is_whole else entries.containers)[page_index]

@@ -239,6 +239,7 @@ class SiteLogs:
         if (
             needs_batch
             or catalog.derive_fingerprint() != index.catalog.derive_fingerprint()
+            or (self._settings.logs.held_out and catalog.list_links() != index.catalog.list_links())
             or any(source.iterate_changed_clips(uses_store=True))  # The listing lacks the files of data sets.
         ):
             wait_for_refill()
