@@ -222,16 +222,16 @@ def test_idle_start_key_of_an_earlier_release_decides_only_at_its_first_match(tm
     assert len(list_held_out_names(tmp_path)) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="held-out-after-upgrade-from-0-3: its key in 0.3.0 equals that of a new episode",
-)
-def test_returning_episode_with_the_start_of_another_held_out_episode_stays_held_out(tmp_path):
+def test_returning_episode_with_the_start_of_another_held_out_episode_is_not_trained_on(tmp_path):
     write_idle_episodes(path := tmp_path / "absent.hdf5", 1, 2)
     open_legacy_site_with_an_idle_episode(tmp_path)
     path.rename(tmp_path / "logs/renamed.hdf5")
-    assert len(list_held_out_names(tmp_path)) == 2
+    returned_frames = read_sides(tmp_path / "logs", data_name="renamed.hdf5")[0]
+    for _ in range(2):
+        assert returned_frames.isdisjoint(read_sides(tmp_path)[0])
+    with open_source(tmp_path) as source:
+        assert "--assume equal_starts_are_new" in "".join(source.summarize_left_out())
+    assert returned_frames <= read_sides(tmp_path, logs=LogOptions(assume=("equal_starts_are_new",)))[0]
 
 
 def write_growing_episodes(directory, prefix, frame_count, idle_frame_count=0, idle_value=1):

@@ -1,11 +1,14 @@
 """Held-out episodes among copies that have another name and other pixels, but equal actions."""
 
+import os
+import time
+
 import h5py
 import numpy as np
 import pytest
 import safetensors.numpy
 
-from coframe.datasets import LogOptions, MismatchError, episode_keys, open_logs
+from coframe.datasets import LogError, LogOptions, MismatchError, episode_keys, open_logs
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
 from tests.logs.test_site_logs import open_source
@@ -137,6 +140,8 @@ def write_legacy_site(directory, seeds=range(10), **options):
     is_held_out = np.array([episode.name == "3_0" for episode in episodes])
     sides = {"training": keys[~is_held_out].ravel(), "held_out": keys[is_held_out].ravel()}
     (directory / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save(sides))
+    for path in (*directory.glob("logs/*"), directory / HELD_OUT_FILE_NAME):
+        os.utime(path, (int(time.time()) - 60,) * 2)
 
 
 def renumber_episodes(directory):
@@ -187,14 +192,30 @@ def test_reencoded_runs_of_a_script_keep_the_sides_of_their_names_after_an_upgra
     assert list_held_out_names(tmp_path) == {"3_0"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="held-out-after-upgrade-from-0-3: 0.3.0 stored no key without pixels except the name",
-)
 def test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade(tmp_path):
     write_legacy_site(tmp_path)
     renumber_episodes(tmp_path)
     for path in tmp_path.glob("logs/old_*"):
         path.unlink()
-    assert "2_0" not in list_training_names(tmp_path)
+    for _ in range(2):
+        with pytest.raises(LogError, match="has no episode to train on.*--assume episodes_keep_their_names"):
+            open_source(tmp_path)
+    write_episodes(tmp_path, [20])
+    assert list_training_names(tmp_path) == {"20_0"} and not list_held_out_names(tmp_path)
+
+
+def test_reencoded_episodes_get_the_sides_of_their_names_once_the_operator_confirms_them(tmp_path):
+    write_legacy_site(tmp_path)
+    for path in tmp_path.glob("logs/*"):
+        with h5py.File(path, "a") as file:
+            file["observations/images/top"][:] ^= 1
+    with pytest.raises(LogError, match="episodes_keep_their_names"):
+        open_source(tmp_path)
+    assert list_held_out_names(tmp_path, logs=LogOptions(assume=("episodes_keep_their_names",))) == {"3_0"}
+    assert list_held_out_names(tmp_path) == {"3_0"} and len(list_training_names(tmp_path)) == 9
+
+
+def test_unchanged_files_that_are_read_differently_keep_the_sides_of_their_names(tmp_path):
+    write_episodes(tmp_path, range(10))
+    write_legacy_sides(tmp_path, {"3_0"})
+    assert list_held_out_names(tmp_path) == {"3_0"} and len(list_training_names(tmp_path)) == 9

@@ -33,6 +33,8 @@ STATEMENTS = {
     "stamps_on_other_clock": "the stamps are on another clock, so their least delay is its offset",
     "no_loss_at_rate_change": "no frame was lost where the frame rate changes",
     "no_hidden_video_losses": "each lost video message left a gap in the times or in the packets' counters",
+    "episodes_keep_their_names": "the episodes that have changed since release 0.3.0 read them were not renumbered",
+    "equal_starts_are_new": "no unknown episode that starts like a held-out one of release 0.3.0 was itself held out",
 }
 _IMAGE_LAYOUT = re.compile(r"image_layout_(\d+)x(\d+)")
 

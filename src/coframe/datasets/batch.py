@@ -1,6 +1,5 @@
 """One batch of indexed episodes: matched with the pool, and divided into training and held-out ones."""
 
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
@@ -8,10 +7,11 @@ import msgspec
 import numpy as np
 
 from coframe.aggregation.validation import HORIZON
+from coframe.datasets.assumptions import group_ambiguities
 from coframe.datasets.clips import ClipReader, count_windows
 from coframe.datasets.disk_cache import READER_VERSION, DiskCache, derive_key
-from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, KeyCache, compute_version_keys
-from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode
+from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, KeyCache, compute_version_keys, get_modification_time
+from coframe.datasets.episode_table import EpisodeTable
 from coframe.datasets.episode_units import UnitAmbiguityFile
 from coframe.datasets.features import FeatureReader
 from coframe.datasets.held_out import BatchScope, HeldOutSplit
@@ -42,12 +42,6 @@ def _describe_reading(logs: Logs) -> bytes:
     return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename, logs.options.assume])
 
 
-def _get_modification_time(episode: IndexedEpisode) -> float:
-    with suppress(OSError, IndexError):
-        return episode.source.reader.list_files(episode.location)[-1].stat().st_mtime_ns / 1e9
-    return 0.0
-
-
 class EpisodeBatch:
     def __init__(self, logs: Logs, settings: BatchSettings, evaluation_batch: "EpisodeBatch | None" = None) -> None:
         """Raises MismatchError if the logs do not have the stem's inputs.
@@ -76,11 +70,15 @@ class EpisodeBatch:
         transition_counts, window_counts = (count_windows(episodes, self.step, steps) for steps in (1, HORIZON))
         is_eligible = (window_counts > 0) & (not logs.options.held_out)
         key_cache = KeyCache(logs.index_cache, derive_key(logs.options, logs.selection)) if logs.index_cache else None
-        self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys = split.assign_episodes(
-            episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache
+        self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys, unconfirmed = split.assign_episodes(
+            episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache, logs.options.assume
         )
         self.is_assigned, exclusions = ~is_ambiguous, self._hold_out_named_episodes(split, copy_keys)
-        self.is_assigned[list(problems)] = False
+        self.is_assigned[[*problems, *unconfirmed]] = False
+        for group in group_ambiguities(unconfirmed.values(), logs.options.assume):
+            exclusions.append("; ".join(group.format_lines()))
+        if unconfirmed and not (self.is_assigned & ~self.is_held_out).any():
+            raise LogError(f"{logs.path} has no episode to train on: {'; '.join(exclusions)}")
         if is_ambiguous.any():
             first = episodes[int(is_ambiguous.argmax())]
             exclusions.append(
@@ -131,7 +129,7 @@ class EpisodeBatch:
         values = 1 / logs.episodes.probabilities
         if weights != SamplingWeights():
             with require_store():
-                times_s = np.array([_get_modification_time(episode) for episode in logs.episodes])
+                times_s = np.array([get_modification_time(episode) for episode in logs.episodes])
             sources = (logs.listing.find_source(parse_source(episode.path)) for episode in logs.episodes)
             values *= [*map(weights.compute_weights, sources, times_s.max() - times_s)]
         return values if values.min() < values.max() else None

@@ -41,6 +41,12 @@ def combine_keys(domain: str, keys: EpisodeKeys, other: EpisodeKeys | bytes) -> 
     return np.fromiter(combined, np.uint64, len(keys))
 
 
+def get_modification_time(episode: IndexedEpisode) -> float:
+    with suppress(OSError, IndexError):
+        return episode.source.reader.list_files(episode.location)[-1].stat().st_mtime_ns / 1e9
+    return 0.0
+
+
 def compute_version_keys(episodes: EpisodeTable) -> EpisodeKeys:
     """Hash each episode's id with the state of its files. No file is opened."""
     versions = (ascii(episode.source.reader.describe_version(episode.location)).encode() for episode in episodes)

@@ -11,6 +11,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from coframe.datasets.assumptions import Ambiguity
 from coframe.datasets.bag_anchors import (
     KEY,
     NO_ANCHORS,
@@ -31,6 +32,7 @@ from coframe.datasets.episode_keys import (
     compute_ending_keys,
     compute_prefix_key,
     compute_version_keys,
+    get_modification_time,
 )
 from coframe.datasets.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
 from coframe.datasets.reader import LogError, is_transient_error, require_store
@@ -63,6 +65,7 @@ class Assignment(NamedTuple):
     version_keys: EpisodeKeys  # Of the files as they were when the sides were looked up.
     is_ambiguous: NDArray[np.bool_]  # On neither side, because it can be a copy of an episode of either.
     copy_keys: EpisodeKeys  # [key, episode]: the content key, and then the keys of the actions.
+    unconfirmed: dict[int, Ambiguity]  # By index: on neither side until an assumption is accepted.
 
 
 class _StoredKeys(NamedTuple):
@@ -75,6 +78,8 @@ class _StoredKeys(NamedTuple):
     ambiguous: EpisodeKeys = np.empty(0, np.uint64)  # The content keys of the episodes that are on neither side.
     is_hashed: bool = False  # The site has trained on episodes that are not stored, so a hash decides each new side.
     named: EpisodeKeys = np.empty((0, 2), np.uint64)  # The hash of a pattern of `held_out`, and a key of its episodes.
+    legacy_time_s: float = 0.0  # When release 0.3.0 last wrote the file, if `is_legacy`.
+    unconfirmed_ids: EpisodeKeys = NO_KEYS  # Names that release 0.3.0 stored, and that can now be other episodes'.
 
 
 class _Copies(NamedTuple):
@@ -156,6 +161,21 @@ def _find_contradicted_names(
     return np.asarray((has_name[0] != has_name[1]) & np.not_equal(has_actions, has_name).all(axis=0))
 
 
+def _find_reused_names(
+    episodes: EpisodeTable, stored: _StoredKeys, is_unrecognized: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return which unrecognized episodes can have another's name. Each content key of release 0.3.0 covers pixels.
+
+    Those are the ones whose files were written after that release's last scan, if one of them has a held-out name.
+    """
+    is_changed = np.zeros(len(episodes), bool)
+    if stored.is_legacy:
+        is_named = is_unrecognized & np.isin(episodes.ids, np.concatenate([stored.training, stored.held_out]))
+        is_changed[is_named] = [get_modification_time(item) > stored.legacy_time_s for item in episodes[is_named]]
+        is_changed &= len(stored.unconfirmed_ids) > 0 or np.isin(episodes.ids[is_changed], stored.held_out).any()
+    return is_changed | (is_unrecognized & np.isin(episodes.ids, stored.unconfirmed_ids))
+
+
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
@@ -195,6 +215,7 @@ class HeldOutSplit:
         reading_key: bytes = b"",
         scope: BatchScope = BatchScope.ALL,
         key_cache: KeyCache | None = None,
+        assumptions: Sequence[str] = (),
     ) -> Assignment:
         """Durably assign the new episodes, of which only eligible ones can be held out.
 
@@ -214,17 +235,25 @@ class HeldOutSplit:
                 is_training = is_valid & np.isin(keys, training_keys)  # A reused name can be on both sides.
                 assign_sides(is_training, is_valid & ~is_training & np.isin(keys, held_out_keys))
 
+            def require_assumption(assumption: str, is_affected: NDArray[np.bool_], evidence: str) -> None:
+                for index in np.flatnonzero(is_affected).tolist() if assumption not in assumptions else ():
+                    episode = episodes[index]
+                    message = f"{episode.path}: episode {episode.name} can be a held-out one, because {evidence}"
+                    unconfirmed[index] = Ambiguity(episode.name, message, episode.frame_count, (assumption,))
+                    is_new[index] = is_read[index] = is_assigned[index] = False
+
             def hold_out_copies(keys: EpisodeKeys) -> None:
                 """Compare with the episodes that have a side, because the file of release 0.3.0 has no such keys."""
                 known_keys = np.concatenate([training_keys, keys[is_assigned & ~is_new & ~is_held_out]])
                 assign_sides(False, np.isin(keys, keys[is_held_out]) & ~np.isin(keys, known_keys))
 
+            unconfirmed: dict[int, Ambiguity] = {}
             look_up_sides(version_keys := compute_version_keys(episodes))
             read_version_keys = combine_keys("version as read", version_keys, reading_key)
             is_unread = is_new | ~np.isin(read_version_keys, stored_keys)
             if not is_unread.any():
                 copy_keys = _look_up_contents(read_version_keys, contents)
-                return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool), copy_keys)
+                return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool), copy_keys, unconfirmed)
             content, unread_indices = np.zeros(len(episodes), CONTENT_KEYS_TYPE), np.flatnonzero(is_unread)
             content[is_unread], failures = compute_content_keys(
                 episodes[is_unread], self._thread_count, stored.short_episodes, key_cache
@@ -281,6 +310,10 @@ class HeldOutSplit:
                     mask[is_ambiguous] = False
             for keys in action_keys:  # A renumbered copy of a held-out episode can have a training episode's name.
                 hold_out_copies(_replace_scripted_keys(keys, content_keys))
+            has_reused_name = _find_reused_names(episodes, stored, is_new)
+            require_assumption(
+                "episodes_keep_their_names", has_reused_name, "it and a held-out episode have other content than before"
+            )
             # The name alone decides only if its content was last read in another way, or if it is held out.
             read_ids, is_unrecognized = combine_keys("id as read", ids, reading_key), is_new.copy()
             is_read_anew, is_training_id = ~np.isin(read_ids, stored_keys), np.isin(ids, training_keys)
@@ -296,6 +329,8 @@ class HeldOutSplit:
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
             for keys in action_keys:
                 hold_out_copies(keys)
+            has_held_out_start = is_new & np.isin(content["start"], np.setdiff1d(held_out_keys, training_keys))
+            require_assumption("equal_starts_are_new", has_held_out_start, "it has the first frame and actions of one")
             is_training = is_assigned & ~is_new & ~is_held_out
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
@@ -319,7 +354,7 @@ class HeldOutSplit:
             # Only this batch shows why these are trained on, so another would hold them out unless they are stored.
             is_exception = has_held_out_hash & ~is_held_out & ~is_training_copy
             if scope == BatchScope.TRAINING and not is_exception.any():
-                return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
+                return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys, unconfirmed)
             keys = np.stack(
                 [
                     version_keys,
@@ -355,12 +390,16 @@ class HeldOutSplit:
                 "contents": contents,
                 "is_hashed": np.array([is_hashed]),
                 "named": stored.named,
+                "legacy_time_s": np.array([stored.legacy_time_s]),
+                "unconfirmed_ids": np.union1d(
+                    np.setdiff1d(stored.unconfirmed_ids, ids[is_stored]), ids[has_reused_name & ~is_read]
+                ),
             }
             if not is_legacy or scope == BatchScope.ALL:  # Other batches still need the rules for release 0.3.0.
                 sides["key_version"] = np.array([_KEY_VERSION])
             check_requests()
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
-            return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys)
+            return Assignment(is_held_out, problems, version_keys, is_ambiguous, copy_keys, unconfirmed)
 
     def hold_out_named_episodes(
         self, named_indices: Mapping[str, Sequence[int]], copy_keys: EpisodeKeys, sampled_patterns: Set[str] | None
@@ -448,6 +487,8 @@ class HeldOutSplit:
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
                 ambiguous=sides.get("ambiguous", keys.ambiguous),
                 named=sides.get("named", keys.named),
+                legacy_time_s=float(sides.get("legacy_time_s", [self._path.stat().st_mtime])[0]),
+                unconfirmed_ids=sides.get("unconfirmed_ids", keys.unconfirmed_ids),
                 is_hashed=bool(np.any(sides.get("is_hashed", False))),
             )
         except (safetensors.SafetensorError, KeyError) as error:
