@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from coframe.model.export import export_model
+from coframe.model.formats import ShapeError
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.model.layout import initialize_weights
 from coframe.model.stem import EncoderMap, StateMap
@@ -226,3 +227,28 @@ def test_torch_module_equals_the_python_api_and_has_gradients(tmp_path):
     step = module.float()(latents, actions[:, 0])
     assert step.dtype == torch.float32
     np.testing.assert_allclose(step.detach(), expected[:, 0], atol=TOLERANCE, rtol=0)
+
+
+@pytest.mark.slow
+def test_torch_module_refuses_the_arguments_that_the_python_api_refuses(tmp_path):
+    pytest.importorskip("torch")
+    from coframe.model.torch_module import TorchWorldModel
+
+    model, _ = export_both(tmp_path, TWO_CAMERA_STEM)
+    module, latents, actions = TorchWorldModel(model), np.zeros((2, model.latent_width)), np.zeros((2, 3))
+    for method_name, *arguments in (
+        ("predict_step", latents, actions[:, :1]),
+        ("predict_step", latents[:, 1:], actions),
+        ("predict_step", latents, np.zeros((5, 3))),
+        ("predict_step", latents, actions + np.nan),
+        ("predict_rollout", latents, actions + np.inf),
+        ("predict_rollout", latents, actions[0]),
+        ("predict_rollout", latents, actions[:0]),
+        ("encode_features", np.zeros((2, 1))),
+        ("decode_latents", latents[:, :1]),
+    ):
+        with pytest.raises(ShapeError) as expected:
+            getattr(model, method_name)(*arguments)
+        with pytest.raises(ShapeError) as actual:
+            getattr(module, method_name)(*arguments)
+        assert str(actual.value) == str(expected.value)

@@ -7,7 +7,8 @@ import torch
 from torch import Tensor, nn
 
 from coframe.model.export_arithmetic import ExportArithmetic
-from coframe.model.world_model import WorldModel
+from coframe.model.formats import ShapeError
+from coframe.model.world_model import WorldModel, broadcast_axes
 
 
 def _get_attribute_name(tensor_name: str) -> str:
@@ -42,7 +43,7 @@ class _TorchBackend:
         return torch.maximum(first, second)
 
     def join_columns(self, parts: Sequence[Tensor]) -> Tensor:
-        shape = torch.broadcast_shapes(*(part.shape[:-1] for part in parts))
+        shape = broadcast_axes("latents and actions", *(tuple(part.shape[:-1]) for part in parts))
         return torch.cat([part.expand(*shape, -1) for part in parts], -1)
 
 
@@ -74,6 +75,11 @@ class TorchWorldModel(nn.Module):  # type: ignore[misc]
         reference = next(self.parameters())
         return torch.as_tensor(values, dtype=reference.dtype, device=reference.device)
 
+    def _convert_vectors(self, name: str, values: Tensor, width: int) -> Tensor:
+        if (tensor := self._convert_values(values)).shape[-1:] != (width,):
+            raise ShapeError(f"{name} has shape {tuple(tensor.shape)}, expected {(*tensor.shape[:-1], width)}")
+        return tensor
+
     def compute_features(self, frames: Tensor | Sequence[Tensor], states: Tensor | None = None) -> Tensor:
         cameras = frames if isinstance(frames, Sequence) else [frames]
         arrays = [torch.as_tensor(camera).numpy(force=True) for camera in cameras]
@@ -84,17 +90,26 @@ class TorchWorldModel(nn.Module):  # type: ignore[misc]
         return self.encode_features(self.compute_features(frames, states))
 
     def encode_features(self, features: Tensor) -> Tensor:
-        return self._create_arithmetic().run_layers("encoder", self._convert_values(features))
+        values = self._convert_vectors("features", features, len(self.numpy_model.tensors["stem.frame.bias"]))
+        return self._create_arithmetic().run_layers("encoder", values)
 
     def decode_latents(self, latents: Tensor) -> Tensor:
-        return self._create_arithmetic().run_layers("decoder", self._convert_values(latents))
+        values = self._convert_vectors("latents", latents, self.numpy_model.latent_width)
+        return self._create_arithmetic().run_layers("decoder", values)
 
     def predict_step(self, latents: Tensor, actions: Tensor) -> Tensor:
-        return self._create_arithmetic().predict_step(self._convert_values(latents), self._convert_values(actions))
+        current = self._convert_vectors("latents", latents, self.numpy_model.latent_width)
+        values = self._convert_vectors("actions", actions, self.numpy_model.action_width)
+        if not _TorchBackend(self).mask_columns(values, "stem.action.scale").isfinite().all():
+            raise ShapeError("actions contain NaN or infinity, expected finite values")
+        return self._create_arithmetic().predict_step(current, values)
 
     def predict_rollout(self, latents: Tensor, actions: Tensor) -> Tensor:
+        if (sequence := self._convert_values(actions)).ndim < 2 or sequence.shape[-2] == 0:
+            expected = f"(..., steps, {self.numpy_model.action_width})"
+            raise ShapeError(f"actions have shape {tuple(sequence.shape)}, expected {expected}")
         predictions = []
-        for step_actions in self._convert_values(actions).unbind(-2):
+        for step_actions in sequence.unbind(-2):
             predictions.append(latents := self.predict_step(latents, step_actions))
         return torch.stack(predictions, -2)
 

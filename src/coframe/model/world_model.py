@@ -60,7 +60,7 @@ class _NumpyBackend:
         return np.asarray(np.maximum(first, second))
 
     def join_columns(self, parts: Sequence[NDArray[Any]]) -> NDArray[Any]:
-        shape = _broadcast_axes("latents and actions", *(part.shape[:-1] for part in parts))
+        shape = broadcast_axes("latents and actions", *(part.shape[:-1] for part in parts))
         return np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in parts], -1)
 
 
@@ -74,7 +74,7 @@ def _convert_array(name: str, values: ArrayLike, dtype: type[np.generic] | None 
     return array
 
 
-def _broadcast_axes(subject: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+def broadcast_axes(subject: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
     try:
         return np.broadcast_shapes(*shapes)
     except ValueError as error:
@@ -85,7 +85,7 @@ def _broadcast_axes(subject: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
 def _broadcast_cameras(frames: CameraFrames) -> list[NDArray[np.uint8]]:
     inputs = frames if isinstance(frames, Sequence | ValuesView) else [frames]
     cameras = [_convert_array(f"the frames of camera {index}", camera) for index, camera in enumerate(inputs)]
-    shape = _broadcast_axes("the cameras", *(camera.shape[:-3] for camera in cameras))
+    shape = broadcast_axes("the cameras", *(camera.shape[:-3] for camera in cameras))
     # `resize_frames` refuses a camera with fewer than 3 axes.
     return [np.broadcast_to(camera, shape + camera.shape[-3:]) if camera.ndim >= 3 else camera for camera in cameras]
 
@@ -116,7 +116,7 @@ class WorldModel:
 
     def __init__(self, tensors: Mapping[str, Float32Array], metadata: Mapping[str, str]) -> None:
         self.tensors, self.metadata = tensors, metadata
-        self._latent_width = len(tensors[f"encoder.{count_layers(tensors, 'encoder') - 1}.bias"])
+        self.latent_width = len(tensors[f"encoder.{count_layers(tensors, 'encoder') - 1}.bias"])
         has_encoder = "stem.encoder.model" in tensors
         self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
         self._arithmetic = ExportArithmetic(_NumpyBackend(tensors), tensors, metadata["activation"])
@@ -153,7 +153,7 @@ class WorldModel:
             pixels = self._encoder.compute_levels(frames)
         state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else _convert_array("states", states)
         check_shape("states", state_values, (*state_values.shape[:-1], self.state_width))
-        _broadcast_axes("frames and states", pixels.shape[:-1], state_values.shape[:-1])
+        broadcast_axes("frames and states", pixels.shape[:-1], state_values.shape[:-1])
         checked_states = self._check_vectors("state", state_values) if self.state_width else None
         return np.asarray(self._arithmetic.compute_features(pixels, checked_states))
 
@@ -189,11 +189,11 @@ class WorldModel:
 
     def decode_latents(self, latents: ArrayLike) -> Float32Array:
         """Map latents [..., latent] to estimates of the stem's features [..., feature]."""
-        return self._run_layers("decoder", _convert_latents(latents, self._latent_width))
+        return self._run_layers("decoder", _convert_latents(latents, self.latent_width))
 
     def predict_step(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Map [..., latent] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
-        current = _convert_latents(latents, self._latent_width)
+        current = _convert_latents(latents, self.latent_width)
         values = self._check_vectors("action", _convert_array("actions", actions))
         return np.asarray(self._arithmetic.predict_step(current, values))
 
