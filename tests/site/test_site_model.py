@@ -32,6 +32,7 @@ from coframe.site.action_rotation import measure_one_step_ratio
 from coframe.site.evaluation_files import FILE_NAMES, ScoreHistory, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.log_contributor import LogContributor
+from coframe.site.notices import load_notices
 from coframe.site.settings import SiteSettings
 from coframe.site.status import read_status
 from tests.site.conftest import MODEL, SITE_KEY
@@ -140,6 +141,21 @@ async def test_rounds_and_reports_do_not_wait_for_the_tuned_export(pool, nodes, 
     assert metadata["revision"] == "3" and int(metadata["tuned_step_count"]) > 0
     for number in (2, 3):
         pool.verify_audit(number)  # The deltas start from the published weights.
+
+
+@pytest.mark.parametrize("keeps_setting", [True, False])
+async def test_failed_tuned_export_is_a_notice(pool, site_directory, monkeypatch, keeps_setting):
+    def fail_tuning(*_):
+        raise MemoryError
+
+    path = site_directory / "tuned.safetensors"
+    with monkeypatch.context() as patch:
+        patch.setattr(site_model, "fine_tune_weights", fail_tuning)
+        await run_audited_round(pool, site_directory, tuned_export_path=path)
+    [notice] = load_notices(site_directory)
+    assert f"{path} was not updated to revision 1: MemoryError" in notice
+    await run_audited_round(pool, site_directory, tuned_export_path=path if keeps_setting else None)
+    assert load_notices(site_directory) == [] and path.exists() == keeps_setting
 
 
 async def test_background_work_waits_for_training_and_ends_with_the_daemon():

@@ -177,6 +177,8 @@ class SiteAgent:
 
     async def run(self) -> None:
         load_credentials(self._directory)
+        if self._settings.tuned_export_path is None:
+            save_notice(self._directory, NoticeKind.TUNED_EXPORT, None)
         # A new site reports bad settings at once. In any other, a pending audit or a restored pool must not wait.
         is_new = read_state(self._directory).record is None and not read_manifest(self._directory).match_hash
         try:
@@ -418,7 +420,7 @@ class SiteAgent:
                 )
                 self._exported_revision = head
             await self._export_writer.update_export()
-            check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.
+            check_export_paths(self._settings)  # The tuned export is written later, by a background job.
 
     def _start_scoring(self, site: SiteClient, model: SiteModel) -> None:
         record, may_report = site.store.state.record, not self._is_declining

@@ -14,6 +14,7 @@ class NoticeKind(StrEnum):
     ROOT = "root"
     LOGS = "logs"
     EXPORT = "export"
+    TUNED_EXPORT = "tuned-export"
     POOL = "pool"
 
 

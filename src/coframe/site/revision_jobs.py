@@ -18,6 +18,7 @@ from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
 from coframe.site.export_files import write_export
 from coframe.site.model_limits import collect_model_limits
+from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.settings import SiteSettings
 from coframe.site.site_model import SiteModel
 
@@ -57,7 +58,7 @@ class RevisionJobs:
 
     def submit_tuning(self, model: SiteModel, pool_id: str, revision_hash: str) -> None:
         if (path := model.settings.tuned_export_path) is not None:
-            self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_id, revision_hash, path))
+            self._tuning.submit_job(partial(_update_tuned_export, model, pool_id, revision_hash, path))
 
     async def wait_for_jobs(self) -> None:
         for runner in (self._scoring, self._reporting, self._tuning):
@@ -94,6 +95,20 @@ async def send_error_report(credentials: Credentials, settings: SiteSettings, sc
     options = build_client_options(settings.network, credentials.identity, REPORT_TIMEOUT_S)
     async with PoolClient(credentials, options) as pool:
         await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
+
+
+async def _update_tuned_export(model: SiteModel, pool_id: str, revision_hash: str, path: Path) -> None:
+    """A failure leaves an earlier revision in ``path``, so it is a notice until an export succeeds."""
+    try:
+        await asyncio.to_thread(_export_tuned, model, pool_id, revision_hash, path)
+    except Exception as error:
+        text = (
+            f"The tuned export {path} was not updated to revision {model.revision}: {str(error) or repr(error)}\n"
+            "  What to do: correct the cause. The site tries again with the next revision, and when it starts."
+        )
+        save_notice(model.directory, NoticeKind.TUNED_EXPORT, text)
+        raise
+    save_notice(model.directory, NoticeKind.TUNED_EXPORT, None)
 
 
 def _export_tuned(model: SiteModel, pool_id: str, revision_hash: str, path: Path) -> None:
