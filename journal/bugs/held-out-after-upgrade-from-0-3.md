@@ -10,7 +10,7 @@
 
 | Evidence | Left out | Assumption |
 |---|---|---|
-| A held-out name has unknown content, in a file that is newer than the stored sides | Every such episode with a stored name | `episodes_keep_their_names` |
+| Names of both sides have unknown content, in files that are newer than the stored sides | Every such episode with a stored name | `episodes_keep_their_names` |
 | An unknown episode has a start that 0.3.0 stored only as held out, and that another episode has matched | That episode | `equal_starts_are_new` |
 
 The plan was to ask whenever a stored held-out key matches nothing. But that also holds after old logs were deleted, and for unchanged files that this release reads differently, so ordinary sites would have stopped. A copy under a wholly new name is still [a changed copy](changed-copy-of-held-out-episode.md).

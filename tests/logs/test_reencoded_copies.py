@@ -198,7 +198,7 @@ def test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_a
     for path in tmp_path.glob("logs/old_*"):
         path.unlink()
     for _ in range(2):
-        with pytest.raises(LogError, match="has no episode to train on.*--assume episodes_keep_their_names"):
+        with pytest.raises(LogError, match=r"has no episode to train on.*--assume episodes_keep_their_names"):
             open_source(tmp_path)
     write_episodes(tmp_path, [20])
     assert list_training_names(tmp_path) == {"20_0"} and not list_held_out_names(tmp_path)

@@ -166,13 +166,14 @@ def _find_reused_names(
 ) -> NDArray[np.bool_]:
     """Return which unrecognized episodes can have another's name. Each content key of release 0.3.0 covers pixels.
 
-    Those are the ones whose files were written after that release's last scan, if one of them has a held-out name.
+    Those are the ones whose files were written after that release's last scan, if they have names of both sides.
     """
     is_changed = np.zeros(len(episodes), bool)
     if stored.is_legacy:
         is_named = is_unrecognized & np.isin(episodes.ids, np.concatenate([stored.training, stored.held_out]))
         is_changed[is_named] = [get_modification_time(item) > stored.legacy_time_s for item in episodes[is_named]]
-        is_changed &= len(stored.unconfirmed_ids) > 0 or np.isin(episodes.ids[is_changed], stored.held_out).any()
+        changed_ids = np.append(episodes.ids[is_changed], stored.unconfirmed_ids)
+        is_changed &= all(np.isin(changed_ids, keys).any() for keys in (stored.training, stored.held_out))
     return is_changed | (is_unrecognized & np.isin(episodes.ids, stored.unconfirmed_ids))
 
 
@@ -312,7 +313,7 @@ class HeldOutSplit:
                 hold_out_copies(_replace_scripted_keys(keys, content_keys))
             has_reused_name = _find_reused_names(episodes, stored, is_new)
             require_assumption(
-                "episodes_keep_their_names", has_reused_name, "it and a held-out episode have other content than before"
+                "episodes_keep_their_names", has_reused_name, "names of both sides have other content than before"
             )
             # The name alone decides only if its content was last read in another way, or if it is held out.
             read_ids, is_unrecognized = combine_keys("id as read", ids, reading_key), is_new.copy()
