@@ -87,6 +87,32 @@ def test_unwritten_hdf5_action_rows_between_written_ones_are_found(tmp_path):
     assert list_offered_assumptions(tmp_path) == ["zero_rows_are_recorded"]
 
 
+def write_interrupted_actions(directory, values, written_rows):
+    with h5py.File(directory / "episode_0.hdf5", "w") as file:  # Reused storage would have old values.
+        file["observations/images/cam_high"] = writers.create_frames(0, len(values))
+        actions = file.create_dataset("action", values.shape, values.dtype)
+        for rows in written_rows:
+            actions[rows] = values[rows]
+
+
+def test_episode_ends_before_unwritten_hdf5_rows_between_joint_positions(tmp_path):
+    positions = [0.8, -0.6, 0.4] + 0.2 * np.sin(np.arange(30)[:, None] / [5, 7, 9])
+    write_interrupted_actions(tmp_path, positions, [slice(10), slice(20, 30)])
+    assert list_offered_assumptions(tmp_path) == ["zero_rows_are_recorded"]
+    for assumptions, frame_count in (((), 10), (("zero_rows_are_recorded",), 30)):
+        assert open_logs(tmp_path, LogOptions(assume=assumptions)).episodes.frame_counts.tolist() == [frame_count]
+
+
+@pytest.mark.parametrize(
+    "speeds",
+    [[1] * 10 + [0] * 10 + [1] * 10, [*np.linspace(0.9, 1, 10), *[0] * 10, *np.linspace(0.1, 1, 10)]],
+    ids=["keyboard", "emergency stop"],
+)
+def test_stop_between_velocity_commands_is_read(tmp_path, speeds):
+    write_interrupted_actions(tmp_path, np.outer(speeds, [1.0, -0.5, 0.2]), [slice(30)])
+    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [30]
+
+
 def check_left_out(path, assumption):
     assert read_frame_ids(path) == set() and list_offered_assumptions(path) == [assumption]
 

@@ -17,7 +17,7 @@ STATEMENTS = {
     "frames_at_row_times": "each row's frame is the one at its timestamp",
     "repeated_names_in_order": "columns of equal name have the same order in all recordings",
     "unnamed_columns": "columns with invalid names have the same order in all recordings",
-    "zero_rows_are_recorded": "first and last rows that hold only the fill value were recorded",
+    "zero_rows_are_recorded": "rows that hold only the fill value were recorded",
     "black_frames_are_recorded": "frames that hold only the fill value were recorded",
     "frames_at_stored_times": "the rows' timestamps are right, and the nominal frame rate is not",
     "frames_at_nominal_rate": "the frames are evenly spaced at the nominal frame rate, whatever their timestamps are",

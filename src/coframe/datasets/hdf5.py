@@ -62,6 +62,8 @@ _LIBERO_CONVENTIONS = {  # Whether a row's action precedes its frame, and whethe
     "libero_replayed_upright": (False, False),
 }
 _METADATA_CACHE_BYTES = 256 << 10
+_MIN_JUMP_RATIO = 4  # Of a column's step to or from the fill value, to its largest step between other rows.
+_MIN_JUMP_COLUMN_COUNT = 3  # A stop can be that abrupt in the two velocities of a wheeled base.
 
 
 def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
@@ -158,7 +160,10 @@ class _Reader(TrimmingReader):
         return len(images)
 
     def find_written_frames(self, name: str, group: h5py.Group) -> tuple[range, list[Ambiguity]]:
-        """Leave out the first and last rows that equal the fill value, which HDF5 also returns for unwritten ones."""
+        """Leave out the first and last rows that equal the fill value, which HDF5 also returns for unwritten ones.
+
+        The episode also ends before inner rows that appear to be unwritten.
+        """
         frames, ambiguities = range(self.count_frames(group)), []
         for key in self.list_keys():
             dataset, is_camera = group[key], key in self.camera_keys
@@ -166,6 +171,9 @@ class _Reader(TrimmingReader):
             if assumption in self.assumptions or (is_camera and dataset.ndim != 4):
                 continue
             rows, offset = _find_written_rows(dataset), self.action_offset * (key in self.action_masks)
+            subject = f"{len(dataset) - len(rows)} first or last rows"
+            if not is_camera and (gap := _find_unwritten_gap(dataset, rows)):
+                rows, subject = range(rows.start, gap.start), f"rows {gap.start} to {gap.stop - 1}"
             # Storage is allocated by the first write, and a stationary robot writes only zeros to its base's key.
             if len(rows) == len(dataset) or (not rows and key == "base_action" and len(self.action_masks) > 1):
                 continue
@@ -176,7 +184,7 @@ class _Reader(TrimmingReader):
             kept = range(max(frames.start, rows.start - offset), min(frames.stop, stop))
             if len(kept) < len(frames):
                 message = (
-                    f"{self.path}: episode {name}: {len(dataset) - len(rows)} first or last rows of {dataset.name} "
+                    f"{self.path}: episode {name}: {subject} of {dataset.name} "
                     f"hold only the fill value {dataset.fillvalue}, as rows do that were never written"
                 )
                 ambiguities.append(Ambiguity(name, message, len(frames) - len(kept), (assumption,)))
@@ -201,6 +209,26 @@ def _find_written_rows(dataset: h5py.Dataset) -> range:
 
     start = next(filter(is_written, rows), len(rows)) if dataset.size else 0
     return range(start, next(filter(is_written, rows[:start:-1]), start) + 1)[: len(rows) - start]
+
+
+def _find_unwritten_gap(dataset: h5py.Dataset, rows: range) -> range | None:
+    """Return the first run of `rows` with only the fill value that interrupts smooth values.
+
+    A robot that stops also logs zeros, but it slows down before or accelerates afterwards.
+    """
+    if not rows or not dataset.size:
+        return None
+    values = _read_rows(dataset, rows)
+    is_filled = (values == dataset.fillvalue).all(axis=1)
+    if not is_filled.any():
+        return None
+    steps = np.abs(np.diff(values, axis=0))
+    max_steps = steps[~(is_filled[1:] | is_filled[:-1])].max(axis=0, initial=0)
+    is_jump = (steps > _MIN_JUMP_RATIO * max_steps) & (max_steps > 0)
+    for before, last in np.flatnonzero(np.diff(is_filled)).reshape(-1, 2).tolist():
+        if (is_jump[before] & is_jump[last]).sum() >= _MIN_JUMP_COLUMN_COUNT:
+            return rows[before + 1 : last + 1]
+    return None
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:
