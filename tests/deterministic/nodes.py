@@ -255,7 +255,7 @@ class SimulatedPool:
         transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1, runtime.blobs.peers.health)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         signatures = SignatureCache(runtime, ledger, view, records, control)
-        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures, control)
         with replace_attributes([(web, "Application", _RouteTable)]):
             routes = application.create_application(context, SimpleNamespace(record_request=lambda *_: None), ())
         routes.on_response_prepare.append(router.add_header)

@@ -109,7 +109,7 @@ async def start_api_node(directory: Path) -> AsyncIterator[ApiNode]:
             Admission(runtime, ledger, view, records),
             SignatureCache(runtime, ledger, view, records, control),
         )
-        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures, control)
         dashboard = Dashboard(context, control, 0)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)

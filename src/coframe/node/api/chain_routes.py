@@ -12,6 +12,7 @@ from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
 from coframe.node.api.interim_replies import get_queue_timeout, wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
+from coframe.node.rounds.update_prefetch import read_head_update
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -82,7 +83,8 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
     await authorize_read(call.context, member, blob)
     if blob == view.state.head.update:
         # Every site downloads this at the same moment, so all share one buffer.
-        update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))
+        read_update = partial(read_head_update, blobs, call.context.control, blob)
+        update = await call.context.head_update.get_result(blob, read_update)
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
     if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob, _is_in_use(view.state, blob)):
         return await _send_blocks(call, blob)

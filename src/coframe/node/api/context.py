@@ -10,6 +10,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.delta_reads import DeltaReads
 from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.control import ControlClient
 from coframe.node.keys.member_chains import MemberChains
 from coframe.node.rate_limits import (
     DownloadQueue,
@@ -41,6 +42,7 @@ class ApiContext:
     admission: Admission
     transfers: TransferMonitor
     signatures: SignatureCache
+    control: ControlClient
     started_at: float = field(default_factory=lambda: time.monotonic())
     limits: MemberLimits = field(default_factory=MemberLimits)
     downloads: DownloadQueue = field(default_factory=DownloadQueue)

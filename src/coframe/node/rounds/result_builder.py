@@ -92,6 +92,7 @@ class ResultBuilder:
         checkers: CheckerSelection,
         seals: SealReader,
         reducer: Reducer,
+        offer_update: Callable[[int, Bytes], None],
     ) -> None:
         self._runtime = runtime
         self._ledger = ledger
@@ -99,6 +100,7 @@ class ResultBuilder:
         self._checkers = checkers
         self._seals = seals
         self._reducer = reducer
+        self._offer_update = offer_update
         self._endings: TaskCache[Plan, tuple[RoundEnding, bool]] = TaskCache(CACHED_PLAN_COUNT)
 
     async def run(self) -> None:
@@ -178,6 +180,7 @@ class ResultBuilder:
         active, accepted = sealed.active, sealed.accepted
         context = active.accumulator.context
         update, checksums = await times.measure_stage("reduction_s", self._reducer.compute_update(active, plan))
+        self._offer_update(plan.round_number, update)
         await active.fills.clear_sum()  # The new weights take its memory. A later plan adds the fills again.
         async with AsyncExitStack() as reservation:
             await reservation.enter_async_context(active.accumulator.reserve_memory(RESULT_BYTES_PER_WEIGHT))

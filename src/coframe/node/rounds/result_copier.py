@@ -10,6 +10,7 @@ from coframe.concurrency.tasks import TaskCache
 from coframe.formats import get_round_format
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.active_round import RoundFollower
+from coframe.node.rounds.update_prefetch import UpdatePrefetcher
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Message, decode_message
@@ -34,9 +35,10 @@ class CopyReply(Message, frozen=True):
 
 
 class ResultCopier:
-    def __init__(self, blobs: BlobStore, follower: RoundFollower) -> None:
+    def __init__(self, blobs: BlobStore, follower: RoundFollower, prefetcher: UpdatePrefetcher) -> None:
         self._blobs = blobs
         self._follower = follower
+        self._prefetcher = prefetcher
         self._copies: TaskCache[CopyRequest, CopyReply] = TaskCache(1)  # A copy outlives its request.
 
     async def handle_copy(self, request: web.Request) -> web.StreamResponse:
@@ -53,7 +55,7 @@ class ResultCopier:
     async def _copy_revision(self, copy: CopyRequest) -> BlobRef | None:
         if (revision := copy.revision) is None or revision.update is None:
             return None
-        update = await self._blobs.read_blob(revision.update)
+        update = await self._prefetcher.read_update(revision.update)
         store_blob = partial(self._blobs.put_local, BlobKind.REVISION, revision.round_number)
         is_snapshot = will_be_snapshot(
             revision.number, revision.round_number, revision.base_revision, copy.base_weights

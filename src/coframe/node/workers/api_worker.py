@@ -56,7 +56,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         router = Router(control, settings, admission.scheduler, health := runtime.blobs.peers.health)
         transfers = TransferMonitor(control, settings, worker_index, health, lambda: router.is_avoided)
         signatures = SignatureCache(runtime, ledger, view, records, control)
-        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers, signatures, control)
         dashboard = Dashboard(context, control, worker_index)
         request_slots = RequestSlots()
         application = create_application(context, guard, dashboard.signed_routes, request_slots)

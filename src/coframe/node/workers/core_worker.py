@@ -45,6 +45,7 @@ from coframe.node.rounds.seal import SealReader
 from coframe.node.rounds.stalls import StallFinder
 from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH
 from coframe.node.rounds.timeouts import TIMEOUTS_PATH, TimeoutRecorder
+from coframe.node.rounds.update_prefetch import UpdatePrefetcher
 from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.cluster_version import fetch_cluster_version, maintain_cluster_version
 from coframe.node.state.ledger import Ledger
@@ -90,7 +91,8 @@ class CoreWorker:
         self._opener = Opener(runtime, ledger, view, records, record_builder, control, self.peers, wakeups.notify)
         checkers, seals = self._follower.checkers, SealReader(view, self._follower, wakeups)
         self._reducer = Reducer(runtime, self.peers, checkers, control, seals)
-        self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer)
+        self._prefetcher = prefetcher = UpdatePrefetcher(runtime.blobs, control, self.peers, checkers, view)
+        self._builder = ResultBuilder(runtime, ledger, records, checkers, seals, self._reducer, prefetcher.offer_update)
         publisher = Publisher(runtime.metadata, ledger, records, runtime.keys, control, self.peers, checkers)
         timeouts = TimeoutRecorder(runtime.keys, control, ledger, records, self.peers, self._follower)
         self._controller = Controller(
@@ -105,7 +107,8 @@ class CoreWorker:
             SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
             SUM_EXPORT_PATH: self._follower.handle_sum_export,
             RESULT_PATH: self._builder.handle_result,
-            COPY_PATH: ResultCopier(runtime.blobs, self._follower).handle_copy,
+            COPY_PATH: ResultCopier(runtime.blobs, self._follower, prefetcher).handle_copy,
+            **prefetcher.get_routes(),
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),
             TIMEOUTS_PATH: timeouts.handle_request,
             PROPOSAL_PATH: record_builder.handle_proposal,
@@ -155,9 +158,8 @@ class CoreWorker:
             check = abort_round_without_payloads(
                 self._ledger, self._view, self._runtime.blobs, self._runtime.settings.node_index
             )
-            await run_until_first(
-                self._follower.run(), self._controller.run(), self._builder.run(), check, is_recovering
-            )
+            tasks = self._follower.run(), self._controller.run(), self._builder.run(), self._prefetcher.run()
+            await run_until_first(*tasks, check, is_recovering)
 
     async def monitor_links(self) -> None:
         await self._links.run()
