@@ -141,6 +141,32 @@ async def test_an_export_has_exactly_its_share_and_asks_for_the_other_deltas_aga
     assert stages.added_count == 1
 
 
+async def test_an_export_that_waits_for_a_hung_peer_does_not_hold_the_sum():
+    stages, peer_export = await create_gated_stages(), asyncio.Future()
+    export = asyncio.create_task(stages.accumulator.export_share(SHARE, [peer_export], lambda items: items))
+    await asyncio.sleep(0)
+    async with asyncio.timeout(10):
+        await stages.accumulator.read_snapshot(lambda _: None)
+        await stages.accumulator.complete_sum(SHARE)
+    peer_export.set_result(b"peer")
+    assert await export == [b"peer"]
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+async def test_the_publication_preempts_an_adjustment_that_waits_for_a_payload(is_export):
+    stages = await create_gated_stages()
+    stages.may_read.clear()
+    accumulator = stages.accumulator
+    removal = accumulator.export_share([], [], len) if is_export else accumulator.adjust_sum([], {"site"})
+    task = asyncio.create_task(removal)
+    await stages.is_reading.wait()
+    async with asyncio.timeout(10):
+        assert await accumulator.read_sum(SHARE, lambda _: stages.added_count) == 1
+    stages.may_read.set()
+    await task
+    assert stages.added_count == (0 if is_export else 1)
+
+
 async def test_an_addition_waits_for_the_memory_of_an_evaluation():
     stages = Stages()
     stages.may_read.set()

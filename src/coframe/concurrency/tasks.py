@@ -1,7 +1,7 @@
 """Coordination primitives for the node's coroutines."""
 
 import asyncio
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
@@ -37,21 +37,33 @@ class Notifier:
                 await self._event.wait()
 
 
+def has_failed(task: asyncio.Task[Any]) -> bool:
+    return task.done() and (task.cancelled() or task.exception() is not None)
+
+
 class TaskCache(Generic[K, T]):
     """Runs one task per key and keeps the ``capacity`` most recently used results. Failures are not kept."""
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
+    def __init__(self, capacity: int, cancels_abandoned: bool = False) -> None:
+        """With ``cancels_abandoned``, a running task is cancelled once its last waiter is."""
+        self._capacity, self._cancels_abandoned = capacity, cancels_abandoned
+        self._waiter_counts: Counter[asyncio.Task[T]] = Counter()
         self._tasks: OrderedDict[K, asyncio.Task[T]] = OrderedDict()
 
     async def get_result(self, key: K, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
         task = self._tasks.pop(key, None)
-        if task is None or (task.done() and (task.cancelled() or task.exception())):
+        if task is None or task.cancelling() or has_failed(task):
             task = start_task(compute())
         self._tasks[key] = task
         if len(self._tasks) > self._capacity:
             self._tasks.popitem(last=False)
-        return await asyncio.shield(task)
+        self._waiter_counts[task] += 1
+        try:
+            return await asyncio.shield(task)
+        finally:
+            self._waiter_counts -= Counter([task])
+            if self._cancels_abandoned and task not in self._waiter_counts:
+                task.cancel()
 
     def discard_results(self, predicate: Callable[[K], bool]) -> None:
         for key in list(filter(predicate, self._tasks)):

@@ -2,21 +2,22 @@
 
 The sum is only a cache. It can be rebuilt from the blobs, and the revision function checks it against the verdicts.
 So it may take a delta that has passed the gates while its site still answers the audit, and lose it if that fails.
+The publication preempts every other use of the sum, since an adjustment may be waiting for another node's blobs.
 """
 
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager, suppress
 from functools import partial
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple, NoReturn, TypeVar
 
 from coframe.aggregation.context import DecodingCache, RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.memory_budget import MemoryBudget
-from coframe.concurrency.tasks import Notifier, start_task
+from coframe.concurrency.tasks import Notifier, run_until_first, start_task
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
@@ -41,6 +42,7 @@ MAX_PAUSE_WAIT_S = 0.25  # A snapshot of the sum takes one evaluation and one pa
 
 Sign = Literal[1, -1]
 T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 
 def count_prefetched_payloads(payload_size: int) -> int:
@@ -69,6 +71,17 @@ def _lower_thread_priority() -> None:
 class ImportedSum(NamedTuple):
     exports: Sequence[Bytes]  # Of the whole range of weights.
     submissions: Sequence[Submission]  # The deltas in them.
+
+
+class SumImport(NamedTuple):
+    """A checked sum of another region, which spares reading the payloads of ``sites``."""
+
+    sites: Set[str]
+    fetch_sum: Callable[[], Awaitable[ImportedSum | None]]
+
+
+class _PreemptedError(Exception):
+    pass
 
 
 class SumThreads:
@@ -100,8 +113,11 @@ class Accumulator:
         self.evaluation_count = max(1, min(threads.evaluator_count, affordable_count))  # At one time.
         self.clear_count = 0
         self.on_share_changed: Callable[[], None] = lambda: None  # The sum no longer reflects the verdicts so far.
-        # From the sites whose deltas the sum lacks. It may return a checked sum, which spares reading their payloads.
-        self.fetch_sum: Callable[[Set[str]], Awaitable[ImportedSum | None]] = lambda _: asyncio.sleep(0)
+        self.find_import: Callable[[Set[str]], SumImport | None] = lambda _: None  # From the sites that the sum lacks.
+        self.is_sealed = False
+        self._claim_count = self._export_count = 0
+        self._import_task: asyncio.Task[None] | None = None
+        self._importing_sites: Set[str] = frozenset()  # Only ``_import_task`` adds their deltas.
         self._blobs = blobs
         self._addition_count = limit_addition_count(threads.adder_count, partial_sum.parameter_count)
         self._additions = asyncio.Semaphore(self._addition_count)
@@ -111,7 +127,6 @@ class Accumulator:
         self._changes = Notifier()
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
         self._is_damaged = False  # The sum differs from ``_contributions``, and takes nothing until it is cleared.
-        self._is_sealed = False
         self._paused_at: float | None = None
         self._is_released = False
 
@@ -125,6 +140,8 @@ class Accumulator:
     def release_sum(self) -> PartialSum | None:
         """Refuse all later work. Return the sum for reuse, unless a thread still has it."""
         self._is_released = True
+        if self._import_task is not None:
+            self._import_task.cancel()
         return self.partial_sum if self.is_idle else None
 
     async def _run_in_thread(
@@ -142,6 +159,9 @@ class Accumulator:
                 if on_success is not None:
                     on_success(result)
                 return result
+            except IntegrityError:
+                self._is_damaged |= executor is self.threads.adders and participant is not None
+                raise
             finally:
                 self._running.remove(participant)
                 self._changes.notify()
@@ -191,8 +211,9 @@ class Accumulator:
             await self._changes.wait_until(lambda: self._paused_at is None, wait_s)
 
     def _get_sum_for(self, commitment: Commitment) -> PartialSum | None:
-        is_closed = self._is_sealed or self._paused_at is not None or self._is_damaged
-        return None if is_closed or commitment.participant in self._contributions else self.partial_sum
+        is_closed = self.is_sealed or self._paused_at is not None or self._is_damaged
+        is_held = commitment.participant in self._contributions or commitment.participant in self._importing_sites
+        return None if is_closed or is_held else self.partial_sum
 
     async def _run_evaluation(
         self,
@@ -218,30 +239,68 @@ class Accumulator:
     async def adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         """Of the participants in ``scope``, which have verdicts, make the sum hold exactly those of ``share``.
 
-        It does nothing after ``complete_sum``. It may clear the sum, which ``clear_count`` shows.
+        It does nothing once the sum is sealed. It may clear the sum, which ``clear_count`` shows. It does not undo a
+        running export, and skips the sites of a running import. The end of either calls ``on_share_changed``.
         """
-        async with self._lock:
-            if not self._is_sealed:
-                await self._import_sum(share)
-                await self._adjust_sum(share, scope)
+        if not self.is_sealed and not self._export_count:
+            self._start_import(share)
+            with suppress(_PreemptedError):
+                await self._run_preemptibly(partial(self._adjust_beside_import, share, scope))
+
+    @contextmanager
+    def claim_sum(self) -> Iterator[None]:
+        """Reserve the sum for the publication. The round must be sealed: no evaluation adds after this."""
+        self.is_sealed = True
+        self._claim_count += 1
+        self._changes.notify()
+        try:
+            yield
+        finally:
+            self._claim_count -= 1
+            self._changes.notify()
+
+    async def wait_for_release(self) -> None:
+        """Return once the sum has no claim."""
+        await self._changes.wait_until(lambda: not self._claim_count)
+
+    async def _run_preemptibly(self, operation: Callable[[], Awaitable[T]]) -> T:
+        """Run ``operation`` under the lock. Raises ``_PreemptedError`` as soon as the sum has a claim."""
+
+        async def run_locked() -> T:
+            async with self._lock:
+                return await operation()
+
+        async def raise_after_claim() -> NoReturn:
+            await self._changes.wait_until(lambda: self._claim_count)
+            raise _PreemptedError
+
+        return await run_until_first(run_locked(), raise_after_claim())
 
     async def complete_sum(self, share: Sequence[Submission]) -> None:
-        """Make the sum hold exactly ``share``. The round must be sealed: no evaluation adds after this."""
-        self._is_sealed = True
-        async with self._lock:
-            await self._complete_sum(share)
+        """Make the sum hold exactly ``share``."""
+        async with self._hold_share(share):
+            pass
 
     async def read_sum(self, share: Sequence[Submission], read: Callable[[PartialSum], T]) -> T:
         """As ``complete_sum``, and then run ``read`` in a thread."""
-        self._is_sealed = True
-        async with self._lock:
-            await self._complete_sum(share)
+        async with self._hold_share(share):
             return await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
+
+    @asynccontextmanager
+    async def _hold_share(self, share: Sequence[Submission]) -> AsyncIterator[None]:
+        with self.claim_sum():
+            self._start_import(share)
+            while self._importing_sites:
+                async with self._lock:
+                    await self._adjust_beside_import(share, {submission.participant for submission in share})
+                await self._changes.wait_until(lambda: not self._importing_sites)
+            async with self._lock:
+                await self._complete_sum(share)
+                yield
 
     async def _complete_sum(self, share: Sequence[Submission]) -> None:
         await self._changes.wait_until(lambda: self.is_idle)
         try:
-            await self._import_sum(share)
             await self._adjust_sum(share, set(self._contributions))
         except CoframeError:
             # A delta to remove may have been refused for a lost payload. The next attempt will not read it.
@@ -262,15 +321,30 @@ class Accumulator:
 
         It changes the sum itself, since a copy would exceed a node's memory with a large model.
         """
-        async with self._lock:
-            try:
+
+        async def run_on_share(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+            async def adjust_and_run() -> ResultT:
                 async with self._pause_additions():
                     await self._adjust_sum(share, set(self._contributions))
-                    results = [await item for item in exports]
-                    async with self.reserve_memory(DENSE_BYTES_PER_WEIGHT):
-                        return await self._run_in_thread(self.threads.adders, partial(export, results))
-            finally:
-                self.on_share_changed()
+                    return await operation()
+
+            while True:
+                await self.wait_for_release()
+                with suppress(_PreemptedError):
+                    return await self._run_preemptibly(adjust_and_run)
+
+        async def run_export(results: list[Bytes]) -> T:
+            async with self.reserve_memory(DENSE_BYTES_PER_WEIGHT):
+                return await self._run_in_thread(self.threads.adders, partial(export, results))
+
+        self._export_count += 1
+        try:
+            if exports:  # The other nodes adjust their sums meanwhile.
+                await run_on_share(partial(asyncio.sleep, 0))
+            return await run_on_share(partial(run_export, [await item for item in exports]))
+        finally:
+            self._export_count -= 1
+            self.on_share_changed()
 
     @asynccontextmanager
     async def _pause_additions(self) -> AsyncIterator[None]:
@@ -285,9 +359,26 @@ class Accumulator:
             self._paused_at = None
             self._changes.notify()
 
-    async def _import_sum(self, share: Sequence[Submission]) -> None:
+    def _start_import(self, share: Sequence[Submission]) -> None:
+        if self._importing_sites or self._is_damaged or self._is_released:
+            return
         missing_sites = {submission.participant for submission in share} - self._contributions.keys()
-        if self._is_damaged or (imported := await self.fetch_sum(missing_sites)) is None:
+        if (sum_import := self.find_import(missing_sites)) is not None:
+            self._importing_sites = sum_import.sites
+            self._import_task = start_task(self._import_sum(sum_import))
+            self._import_task.add_done_callback(self._end_import)
+
+    def _end_import(self, _: object) -> None:
+        self._importing_sites = frozenset()
+        self._changes.notify()
+        self.on_share_changed()
+
+    async def _adjust_beside_import(self, share: Sequence[Submission], scope: Set[str]) -> None:
+        share = [submission for submission in share if submission.participant not in self._importing_sites]
+        await self._adjust_sum(share, scope - self._importing_sites)
+
+    async def _import_sum(self, sum_import: SumImport) -> None:
+        if (imported := await sum_import.fetch_sum()) is None:
             return
         contributions = _list_contributions(imported.submissions)
 
@@ -295,11 +386,13 @@ class Accumulator:
             self._contributions |= contributions
             self._is_damaged = False
 
-        async with self._pause_additions():
-            await self._adjust_sum((), contributions.keys())
-            self._is_damaged = True
-            add = partial(self.partial_sum.add_exports, imported.exports)
-            await self._run_in_thread(self.threads.adders, add, record_import)
+        async with self._lock:
+            await self._adjust_sum((), contributions.keys())  # Outside the pause, since it fetches payloads.
+            async with self._pause_additions():
+                await self._adjust_sum((), contributions.keys())
+                self._is_damaged = True
+                add = partial(self.partial_sum.add_exports, imported.exports)
+                await self._run_in_thread(self.threads.adders, add, record_import)
 
     async def clear_sum(self) -> None:
         async with self._lock:
@@ -316,7 +409,8 @@ class Accumulator:
         await self._run_in_thread(self.threads.adders, self.partial_sum.clear, record_clearing)
 
     async def _adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
-        await self._changes.wait_until(lambda: scope.isdisjoint(self._running))
+        # The job of a cancelled caller may still be running.
+        await self._changes.wait_until(lambda: scope.isdisjoint(self._running) and None not in self._running)
         expected = _list_contributions(share)
         # What an outvoted evaluation has added cannot be computed again, and so cannot be subtracted.
         if self._is_damaged or any(self._contributions.get(name, entry) != entry for name, entry in expected.items()):
@@ -346,9 +440,5 @@ class Accumulator:
         payload = await self._blobs.get(commitment.payload)
         thread_count = max(1, self.threads.core_count // self._addition_count)
         add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign, thread_count)
-        try:
-            async with self._additions, self.reserve_memory(ADDITION_BYTES_PER_WEIGHT):
-                await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)
-        except IntegrityError:
-            self._is_damaged = True
-            raise
+        async with self._additions, self.reserve_memory(ADDITION_BYTES_PER_WEIGHT):
+            await self._run_in_thread(self.threads.adders, add, record_change, commitment.participant)

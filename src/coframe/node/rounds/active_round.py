@@ -34,7 +34,7 @@ from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
-from coframe.node.rounds.sum_transfer import ChecksumRequest, ExportRequest, SumTransfer
+from coframe.node.rounds.sum_transfer import ChecksumRequest, ExportRequest, OfferRequest, SumTransfer
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import count_node_cores
@@ -125,6 +125,11 @@ class RoundFollower:
         return build_reply(
             await (await self.wait_for_round(message.round_number)).sum_transfer.compute_checksum(message)
         )
+
+    async def handle_sum_offer(self, request: web.Request) -> web.Response:
+        message = decode_message(await request.read(), OfferRequest)
+        await (await self.wait_for_round(message.round_number)).sum_transfer.wait_for_offer(message)
+        return build_reply(True)
 
     async def handle_sum_export(self, request: web.Request) -> web.StreamResponse:
         message = decode_message(await request.read(), ExportRequest)

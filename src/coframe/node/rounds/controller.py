@@ -117,9 +117,7 @@ class Controller:
             return
         if not table.pending:
             self._due_since.setdefault("seal", time.monotonic())
-        is_contended = any(
-            item.is_publishing and not item.is_stalled for item in self._peers.get_healthy_nodes().values()
-        )
+        is_contended = self._peers.has_other_publisher()
         if is_contended:
             self._due_since.setdefault("contention", time.monotonic())
         elif "contention" in self._due_since and "takeover" not in self._due_since:

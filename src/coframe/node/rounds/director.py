@@ -22,15 +22,13 @@ from coframe.node.rounds.agreement import Tally, Vote
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.ending import SignedEnding, merge_endings
 from coframe.node.rounds.peers import LAG_FACTOR, Peers
-from coframe.node.rounds.reducer import Plan
-from coframe.node.rounds.result_builder import RESULT_PATH, ResultReply
+from coframe.node.rounds.reducer import FULL_ATTEMPT_COUNT, Plan
+from coframe.node.rounds.result_builder import REPEAT_PATH, RESULT_PATH, ResultReply
 from coframe.node.rounds.result_copier import COPY_PATH, CopyReply, CopyRequest
 from coframe.protocol.encoding import Message
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.wrong_results import WrongResult
 
-# A failed attempt makes every node rebuild a wrong sum, and a node that is out of resources name itself.
-FULL_ATTEMPT_COUNT = 3
 WAIT_FRACTION = 1 / 3  # Of the publication's budget. Another region then still has time for its result.
 
 T = TypeVar("T")
@@ -70,7 +68,7 @@ class ResultDirector:
         self._regions: dict[str, asyncio.Task[NoReturn]] = {}
         self._asked_at: dict[str, float] = {}
         self._failing_regions: set[str] = set()
-        self._calls: dict[tuple[int, Plan], asyncio.Task[None]] = {}
+        self._calls: dict[tuple[int, str, Plan], asyncio.Task[None]] = {}  # By node, path and plan.
         self._copies: dict[tuple[int, str], asyncio.Task[None]] = {}  # By node and digest.
         self._wrong_copiers: set[tuple[int, str]] = set()
         self._changes = Notifier()
@@ -109,7 +107,7 @@ class ResultDirector:
     def _is_complete(self, digest: str) -> bool:
         """The nodes of a wrong result can be tested only while the round lasts, so the commit waits briefly."""
         suspects = self._tally.list_suspects()
-        is_testing = any(index in suspects and not task.done() for (index, _), task in self._calls.items())
+        is_testing = any(index in suspects and not task.done() for (index, *_), task in self._calls.items())
         is_waiting = is_testing and time.monotonic() < self._agreed_at + self._max_wait_s
         return len(self._tally.holders[digest]) >= self._peers.majority and not is_waiting
 
@@ -144,7 +142,8 @@ class ResultDirector:
                 await self._checkers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
             failure_count, previous_nodes = failure_count + 1 if nodes == previous_nodes else 0, nodes
             node_indices = select_attempt_nodes(nodes, min_node_count, failure_count)
-            calls = self._start_calls(replace(self._plan, node_indices=node_indices, attempt_number=attempt_number))
+            plan = replace(self._plan, node_indices=node_indices, attempt_number=attempt_number)
+            calls = self._start_calls(plan, REPEAT_PATH if region in self._tally.list_regions() else RESULT_PATH)
             await asyncio.wait(calls, return_when=asyncio.FIRST_EXCEPTION)
             await asyncio.wait(calls, timeout=MIN_LAG_S)
             if self._tally.agreed_digest or (self._threshold > 1 and region in self._tally.list_regions()):
@@ -162,8 +161,9 @@ class ResultDirector:
         """In a pool of one region, only a node that has returned can check a single node, or decide between two."""
         nodes = self._checkers.ranked_regions.get(region, ())
         if self._threshold == 1 and (len(nodes) == 1 or attempt_number >= FULL_ATTEMPT_COUNT):
-            return self._checkers.list_verifying_nodes()
-        return nodes
+            nodes = self._checkers.list_verifying_nodes()
+        # The selection of a node that is cut off stands still.
+        return nodes if self._peers.node_index in self._peers.get_available_nodes() else ()
 
     def _is_deadlocked(self) -> bool:
         if (digest := self._tally.agreed_digest) is not None:
@@ -174,25 +174,29 @@ class ResultDirector:
         """Each node of a disputed result computes it alone, which shows the wrong one, and may end the dispute."""
         if self._tally.is_disputed and self._threshold > 1:
             for node_index in sorted(self._tally.list_suspects()):
-                self._start_calls(replace(self._plan, node_indices=(node_index,)))
+                self._start_calls(replace(self._plan, node_indices=(node_index,)), REPEAT_PATH)
 
-    def _start_calls(self, plan: Plan) -> list[asyncio.Task[None]]:
+    def _start_calls(self, plan: Plan, path: str) -> list[asyncio.Task[None]]:
         for index in plan.node_indices:
-            if (index, plan) not in self._calls:
-                self._calls[index, plan] = start_task(self._collect_vote(index, plan))
-                self._calls[index, plan].add_done_callback(lambda _: self._changes.notify())
-        return [self._calls[index, plan] for index in plan.node_indices]
+            if (key := (index, path, plan)) not in self._calls:
+                self._calls[key] = start_task(self._collect_vote(*key))
+                self._calls[key].add_done_callback(lambda _: self._changes.notify())
+        return [self._calls[index, path, plan] for index in plan.node_indices]
 
-    async def _collect_vote(self, node_index: int, plan: Plan) -> None:
+    async def _collect_vote(self, node_index: int, path: str, plan: Plan) -> None:
+        region = self._checkers.get_region(node_index)
         try:
-            reply = await self._call_node(node_index, RESULT_PATH, ResultReply, plan)
+            reply = await self._call_node(node_index, path, ResultReply, plan)
             reply.ending.verify(self._keys.trust_root, 1)
+            plan_nodes = reply.node_indices if path == RESULT_PATH and self._threshold > 1 else plan.node_indices
+            if node_index not in plan_nodes or set(map(self._checkers.get_region, plan_nodes)) != {region}:
+                raise IntegrityError(f"its plan has nodes {plan_nodes}, expected itself and nodes of region {region!r}")
         except CoframeError as error:
             self.last_error = f"node {node_index}: {error}"
             logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
-        region, now = self._checkers.get_region(node_index), time.monotonic()
-        self._tally.add_vote(Vote(node_index, region, plan.node_indices, reply.ending), reply.is_stored)
+        now = time.monotonic()
+        self._tally.add_vote(Vote(node_index, region, plan_nodes, reply.ending), reply.is_stored)
         self._first_vote_at = min(self._first_vote_at, now)
         if self._tally.agreed_digest is not None and self._agreed_at > now:
             self._agreed_at = now
@@ -205,7 +209,7 @@ class ResultDirector:
         if digest is None or not tally.holders[digest]:
             return
         votes = tally.votes[digest]
-        busy = {index for (index, _), task in self._calls.items() if not task.done()}
+        busy = {index for (index, *_), task in self._calls.items() if not task.done()}
         if tally.agreed_digest is not None:  # Only a node whose region has this result is about to store it.
             is_recent = time.monotonic() < self._agreed_at + MIN_LAG_S
             busy &= {index for vote in votes for index in vote.plan_nodes if is_recent}

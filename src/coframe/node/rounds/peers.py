@@ -51,7 +51,7 @@ class Peers:
         self.has_capacity = False
         self._lacks_capacity_since: float | None = None
         self.progress = NodeProgress()
-        self.checking_nodes: tuple[int, ...] = ()  # ``CheckerSelection.nodes``, for the health view.
+        self.checking_nodes: tuple[int, ...] = ()  # ``CheckerSelection.nodes``.
         self.detector = FailureDetector(settings.node_index, settings.node_count)
         self.lost_at = self.detector.lost_at
         self.changes = Notifier()
@@ -164,9 +164,19 @@ class Peers:
             key=lambda index: (
                 not available[index].has_certified_key,
                 index in excluded or available[index].is_stalled,
+                index not in self.checking_nodes,  # It may have returned, and lack the round's slots.
             ),
         )
         return indices.index(self.node_index) if self.node_index in indices else None
+
+    def has_other_publisher(self) -> bool:
+        """Return whether this node should leave the publication to another. A checking node waits for no standby."""
+        return any(
+            heartbeat.is_publishing
+            and not heartbeat.is_stalled
+            and (index in self.checking_nodes or self.node_index not in self.checking_nodes)
+            for index, heartbeat in self.get_healthy_nodes().items()
+        )
 
     def has_overdue_heartbeat(self) -> bool:
         """Return whether a node that sites still use may be about to be lost."""

@@ -45,6 +45,8 @@ PRECEDING_DIGEST_HEADER = "Coframe-Preceding-Stripe-Digest"
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 EXCHANGED_WEIGHTS_PER_S = 50e6  # By one node that exports, encodes and sends its stripes, on busy cores.
 CACHED_PLAN_COUNT = 2
+# A failed attempt makes every node rebuild a wrong sum, and a node that is out of resources name itself.
+FULL_ATTEMPT_COUNT = 3
 
 T = TypeVar("T")
 logger = structlog.get_logger()
@@ -103,7 +105,8 @@ class Reducer:
         self._control = control
         self._seals = seals
         # These outlive the round, so that a slower node can finish after the revision is published.
-        self._update_stripes: TaskCache[Plan, UpdateStripe] = TaskCache(CACHED_PLAN_COUNT)
+        self._update_stripes: TaskCache[Plan, UpdateStripe] = TaskCache(CACHED_PLAN_COUNT, cancels_abandoned=True)
+        self._running_plans: list[Plan] = []  # Those whose update this node is collecting for its own result.
         self._input_errors: asyncio.Queue[IntegrityError] = asyncio.Queue()
         self._received_at = -math.inf  # The last chunk of any stripe.
 
@@ -144,7 +147,12 @@ class Reducer:
 
     async def compute_update(self, active: ActiveRound, plan: Plan) -> tuple[bytes, list[int]]:
         """Return the update, and the checksum of the sums of each stripe."""
-        stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
+        self._running_plans.append(plan)
+        try:
+            with active.accumulator.claim_sum():
+                stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
+        finally:
+            self._running_plans.remove(plan)
         self._compare_encodings(plan, stripes)
         return join_update_stripes(plan.node_indices, stripes), [stripe.sum_checksum for stripe in stripes]
 
@@ -212,6 +220,10 @@ class Reducer:
     async def _read_sums(self, sealed: SealedRound, plan: Plan, read: Callable[[PartialSum, Fills], T]) -> T:
         """Run ``read`` in a thread, on the sums of this node's deltas and fills under ``plan``."""
         active, _, _, accepted = sealed
+        running = {item.node_indices for item in self._running_plans if item.round_number == plan.round_number}
+        # In a pool of one region, the director alone selects the plans, and this node may get its request later.
+        if running and plan.node_indices not in running and self._checkers.region_count > 1:
+            raise UnavailableError(f"the plan has nodes {plan.node_indices}, but the sum is in use by {min(running)}")
         share = [
             submission
             for submission in accepted
@@ -220,9 +232,12 @@ class Reducer:
         with self.handle_local_failure():
             # Both sums may need blobs from other nodes, so they are completed at the same time.
             completion = start_task(active.accumulator.complete_sum(share))
-            async with active.fills.hold_fills(accepted, plan.lost_sites, plan.node_indices) as fills:
-                await completion
-                return await active.accumulator.read_sum(share, lambda own_sum: read(own_sum, fills))
+            try:
+                async with active.fills.hold_fills(accepted, plan.lost_sites, plan.node_indices) as fills:
+                    await completion
+                    return await active.accumulator.read_sum(share, lambda own_sum: read(own_sum, fills))
+            finally:
+                completion.cancel()
 
     async def _get_sum_stripes(
         self, sealed: SealedRound, owner_indices: Sequence[int], plan: Plan, source_index: int

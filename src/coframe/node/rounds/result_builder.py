@@ -5,7 +5,7 @@ The node takes stripes from the other nodes of its region, and nothing from anot
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import TypeVar
 
@@ -13,15 +13,16 @@ import numpy as np
 import structlog
 from aiohttp import web
 from msgspec import UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.concurrency.tasks import TaskCache, start_task
+from coframe.concurrency.tasks import TaskCache, has_failed, start_task
 from coframe.formats import get_round_format
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.ending import Combination, RoundEnding, SignedEnding, build_ending, build_report
 from coframe.node.rounds.offenses import mark_unconfirmed_refusals
-from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, Plan, Reducer, compute_twice
+from coframe.node.rounds.reducer import CACHED_PLAN_COUNT, FULL_ATTEMPT_COUNT, Plan, Reducer, compute_twice
 from coframe.node.rounds.seal import SealedRound, SealReader
 from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.runtime import NodeRuntime
@@ -29,8 +30,8 @@ from coframe.node.state.ledger import Ledger, Slot
 from coframe.node.state.records import Records
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.buffers import allocate_buffer
-from coframe.protocol.encoding import Bytes, Message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.encoding import Bytes, Count, Message, encode_message
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import Refusal, RefusedAttempt, RoundRecord
@@ -39,6 +40,7 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 RESULT_PATH = "/result"
+REPEAT_PATH = "/repeat-result"
 RESULT_BYTES_PER_WEIGHT = 10  # The new weights, those of a halved update, and a packed network.
 
 T = TypeVar("T")
@@ -48,6 +50,7 @@ logger = structlog.get_logger()
 class ResultReply(Message, frozen=True):
     ending: SignedEnding
     is_stored: bool  # Whether the node has the report, the update and any snapshot. A full disk voids no result.
+    node_indices: tuple[Count, ...]  # Of the plan that gave the result.
 
 
 class _RoundBlobs:
@@ -102,6 +105,8 @@ class ResultBuilder:
         self._reducer = reducer
         self._offer_update = offer_update
         self._endings: TaskCache[Plan, tuple[RoundEnding, bool]] = TaskCache(CACHED_PLAN_COUNT)
+        # This node's newest attempt, by the plan without its nodes and attempt number.
+        self._attempts: dict[Plan, tuple[Plan, asyncio.Task[tuple[RoundEnding, bool]]]] = {}
 
     async def run(self) -> None:
         """Start at each seal, so that the publisher's request, which crosses a region, finds the work under way."""
@@ -110,12 +115,40 @@ class ResultBuilder:
             round_number = await self._seals.wait_for_next_seal(round_number)
             node_indices = self._checkers.regions.get(self._checkers.get_region(node_index), ())
             if node_index in node_indices:
-                with suppress(CoframeError):  # The publisher's request reports the error.
-                    start_task(self._get_ending(Plan(round_number, node_indices, self._runtime.keys.data_key.version)))
+                self._join_attempt(Plan(round_number, node_indices, self._runtime.keys.data_key.version))
 
     async def handle_result(self, request: web.Request) -> web.StreamResponse:
-        ending, is_stored = await self._get_ending(await self._reducer.read_plan(request))
-        return build_reply(ResultReply(ending.sign(self._runtime.keys.signer), is_stored))
+        if self._checkers.region_count == 1:
+            return await self.handle_repeat(request)
+        plan, task = self._join_attempt(await self._reducer.read_plan(request))
+        return self._build_reply(plan, *await asyncio.shield(task))
+
+    async def handle_repeat(self, request: web.Request) -> web.StreamResponse:
+        """Compute exactly the requested plan, whichever results this node has."""
+        plan = await self._reducer.read_plan(request)
+        return self._build_reply(plan, *await self._get_ending(plan))
+
+    def _build_reply(self, plan: Plan, ending: RoundEnding, is_stored: bool) -> web.Response:
+        return build_reply(ResultReply(ending.sign(self._runtime.keys.signer), is_stored, plan.node_indices))
+
+    def _join_attempt(self, requested: Plan) -> tuple[Plan, asyncio.Task[tuple[RoundEnding, bool]]]:
+        """Start an attempt only if none is running or has succeeded.
+
+        Other nodes in a plan make this one rebuild its sum, and the requester's view or link may be at fault. So
+        its nodes count only after failures here.
+        """
+        key, node_index = replace(requested, node_indices=(), attempt_number=0), self._runtime.settings.node_index
+        if (previous := self._attempts.get(key)) is not None and not has_failed(previous[1]):
+            return previous
+        plan = requested if previous else replace(requested, attempt_number=0)
+        own_nodes = self._checkers.ranked_regions.get(self._checkers.get_region(node_index), ())
+        if node_index in own_nodes and plan.attempt_number < FULL_ATTEMPT_COUNT:
+            plan = replace(plan, node_indices=own_nodes)
+        self._attempts = {
+            item: value for item, value in self._attempts.items() if item.round_number >= key.round_number
+        }
+        self._attempts[key] = plan, start_task(self._get_ending(plan))
+        return self._attempts[key]
 
     async def _get_ending(self, plan: Plan) -> tuple[RoundEnding, bool]:
         return await self._endings.get_result(plan, partial(self._compute_ending, plan))

@@ -8,6 +8,7 @@ region's last checksum covers, and compares them. The result is wrong only if bo
 import asyncio
 import secrets
 from collections.abc import Callable, Mapping, Sequence, Set
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -15,11 +16,11 @@ import structlog
 
 from coframe.aggregation.partial_sum import KEYED_CHECKSUM_MODULUS
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
-from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, MIN_LAG_S, TICK_S
 from coframe.node.control import ControlClient
 from coframe.node.http_buffers import receive_buffer
 from coframe.node.keys.node_keys import NodeKeys
-from coframe.node.rounds.accumulator import DENSE_BYTES_PER_WEIGHT, Accumulator, ImportedSum
+from coframe.node.rounds.accumulator import DENSE_BYTES_PER_WEIGHT, Accumulator, ImportedSum, SumImport
 from coframe.node.rounds.checking_regions import CheckerSelection, select_evaluator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
@@ -33,6 +34,7 @@ from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 SUM_CHECKSUM_PATH = "/sum-checksum"
+SUM_OFFER_PATH = "/sum-offer"
 SUM_EXPORT_PATH = "/sum-export"
 MIN_IMPORTED_DELTA_COUNT = 8  # A dense sum has the size of 7 to 10 compact payloads.
 MIN_NEW_DELTA_COUNT = 2 * MIN_IMPORTED_DELTA_COUNT
@@ -48,10 +50,14 @@ class ChecksumRequest(Message, frozen=True):
     key: Digest
 
 
-class ExportRequest(Message, frozen=True):
+class OfferRequest(Message, frozen=True):
     round_number: Count
+    standby_index: Count
+
+
+class ExportRequest(OfferRequest, frozen=True):
     deltas: dict[str, Measurements]
-    node_indices: tuple[Count, ...]  # They hold the deltas. The first adds the others' sums, so that one sum is sent.
+    is_for_region: bool  # The recipient divides the deltas among its region's nodes, and sends the total of their sums.
     part_index: Count = 0  # The reply has this part of the export's bytes.
     part_count: PositiveCount = 1
 
@@ -77,9 +83,9 @@ class SumTransfer:
         self._keys, self._control, self._peers, self._checkers = keys, control, peers, checkers
         self._table, self._accumulator = table, accumulator
         self._checksums: dict[str, RegionChecksum] = {}  # By region.
-        self._exports: TaskCache[bytes, Bytes] = TaskCache(1)
+        self._exports: TaskCache[bytes, Bytes] = TaskCache(1, cancels_abandoned=True)
         (self._stripe,) = accumulator.context.split_stripes(1)
-        accumulator.fetch_sum = self._fetch_sum
+        accumulator.find_import = self._find_import
 
     async def compute_checksum(self, request: ChecksumRequest) -> Signed[SumChecksum]:
         key = bytes.fromhex(request.key)
@@ -87,9 +93,22 @@ class SumTransfer:
         message = SumChecksum(request.round_number, request.key, deltas, f"{checksum:016x}")
         return self._keys.signer.sign_message(message)
 
+    async def wait_for_offer(self, request: OfferRequest) -> None:
+        """An export changes this node's sum, so the standby's own view, which may be partial, does not start one."""
+        checkers, accumulator = self._checkers, self._accumulator
+
+        def is_selected() -> bool:
+            return request.standby_index in checkers.nodes or self._peers.node_index not in checkers.nodes
+
+        while not is_selected() and not accumulator.is_sealed:
+            await checkers.changes.wait_for_change(TICK_S)
+        await accumulator.wait_for_release()
+        # The round usually ends meanwhile. Otherwise a director may have asked the standby for a result.
+        await checkers.changes.wait_until(is_selected, MIN_LAG_S)
+
     async def export_sum(self, request: ExportRequest) -> Bytes:
         """The requests for all parts share one export, which is kept for ``FAILOVER_S``."""
-        key = encode_message([request.deltas, request.node_indices])
+        key = encode_message([request.deltas, request.is_for_region])
         export = memoryview(await self._exports.get_result(key, partial(self._compute_export, request)))
         asyncio.get_running_loop().call_later(FAILOVER_S, self._exports.discard_results, key.__eq__)
         part_size = -(-len(export) // request.part_count)
@@ -97,11 +116,15 @@ class SumTransfer:
 
     async def _compute_export(self, request: ExportRequest) -> Bytes:
         """This node's region holds the payloads by which ``request`` differs from its sum, and the standby does not."""
-        shares: dict[int, list[Submission]] = {index: [] for index in request.node_indices}
+        await self.wait_for_offer(request)
+        node_index = self._peers.node_index
+        regions = self._checkers.ranked_regions if request.is_for_region else {}
+        node_indices = regions.get(self._checkers.get_region(node_index), (node_index,))
+        shares: dict[int, list[Submission]] = {index: [] for index in node_indices}
         for submission in self._list_submissions(request.deltas):
-            shares[select_evaluator(self._table.slots[submission.participant], request.node_indices)].append(submission)
-        share = shares.pop(self._peers.node_index, [])
-        tasks = [start_task(self._fetch_export(submissions, (index,))) for index, submissions in shares.items()]
+            shares[select_evaluator(self._table.slots[submission.participant], node_indices)].append(submission)
+        share = shares.pop(node_index, [])
+        tasks = [start_task(self._fetch_export(items, index, request.standby_index)) for index, items in shares.items()]
 
         def export_sum(exports: Sequence[Bytes]) -> Bytes:
             error_sums = []
@@ -110,19 +133,22 @@ class SumTransfer:
                 error_sums[0].inject_error()
             return self._accumulator.partial_sum.export_stripe(self._stripe, *error_sums, exports=exports)
 
-        return await self._accumulator.export_share(share, tasks, export_sum)
+        try:
+            return await self._accumulator.export_share(share, tasks, export_sum)
+        finally:
+            for task in tasks:
+                task.cancel()
 
-    async def _fetch_export(
-        self, submissions: Sequence[Submission], node_indices: tuple[int, ...], part_count: int = 1
-    ) -> Bytes:
+    async def _fetch_export(self, submissions: Sequence[Submission], source_index: int, standby_index: int) -> Bytes:
         deltas = {item.participant: item.verdict.measurements for item in submissions if item.verdict.measurements}
-
+        is_for_region = standby_index == self._peers.node_index
+        part_count = DISTANT_PART_COUNT if is_for_region else 1
         parts: list[Bytes] = [b""] * part_count
 
-        async def receive_part(part_index: int) -> None:
-            request = ExportRequest(self._table.round_number, deltas, node_indices, part_index, part_count)
-            async with self._control.open_reply(node_indices[0], SUM_EXPORT_PATH, request) as response:
-                parts[part_index] = await receive_buffer(response)
+        async def receive_part(index: int) -> None:
+            request = ExportRequest(self._table.round_number, standby_index, deltas, is_for_region, index, part_count)
+            async with self._control.open_reply(source_index, SUM_EXPORT_PATH, request) as response:
+                parts[index] = await receive_buffer(response)
 
         async def receive_export() -> Bytes:
             await run_tasks(map(receive_part, range(part_count)))
@@ -131,7 +157,7 @@ class SumTransfer:
             async with self._accumulator.reserve_memory(DENSE_BYTES_PER_WEIGHT):
                 return await asyncio.to_thread(b"".join, parts)
 
-        return await run_until_first(receive_export(), *map(self._peers.wait_for_loss, node_indices))
+        return await run_until_first(receive_export(), self._peers.wait_for_loss(source_index))
 
     async def poll_checksums(self, is_near_close: Callable[[], bool]) -> None:
         while True:
@@ -174,40 +200,67 @@ class SumTransfer:
             checksum = sum(int(reply.checksum, 16) for reply in replies) % KEYED_CHECKSUM_MODULUS
             self._checksums[region] = RegionChecksum(request.key, deltas, checksum)
 
-    async def _fetch_sum(self, missing_sites: Set[str]) -> ImportedSum | None:
-        """Try each source once, since a loss may still be unknown. Then the caller reads the payloads."""
+    def _find_import(self, missing_sites: Set[str]) -> SumImport | None:
+        """Each checksum serves one import. If that fails, the accumulator reads the payloads."""
         available = self._checkers.ranked_regions
-        pairs = [
-            (checksum, available[source])
+        sources = {
+            available[source][0]: checksum
             for region, checksum in self._checksums.items()
-            for source in self._checksums.keys() & available.keys() - {region}
+            for source in sorted(self._checksums.keys() & available.keys() - {region})
             if len(checksum.deltas) >= MIN_IMPORTED_DELTA_COUNT and not missing_sites.isdisjoint(checksum.deltas)
-        ]
-        if pairs:
-            self._checksums.clear()
+        }
+        if not sources:
+            return None
+        checksums, self._checksums = self._checksums, {}
+
+        async def restore_checksums() -> None:
+            """The selection of a returning node follows the others' once it hears them."""
+            await self._checkers.changes.wait_until(
+                lambda: self._peers.node_index not in self._checkers.nodes and not self._accumulator.is_sealed
+            )
+            self._checksums = checksums | self._checksums
+
+        sites = {site for checksum in sources.values() for site in checksum.deltas}
+        return SumImport(sites, lambda: run_until_first(self._fetch_sum(sources), restore_checksums()))
+
+    async def _fetch_sum(self, sources: Mapping[int, RegionChecksum]) -> ImportedSum | None:
+        """``sources`` has, by node index, the checksum of another region. Try each, since a loss may be unknown."""
         round_number = self._table.round_number
-        for expected, node_indices in sorted(pairs, key=lambda pair: self._rank_source(pair[1])):
+        for source_index in await self._rank_sources(list(sources)):
             try:
-                imported = await self._fetch_checked_sum(expected, node_indices)
+                imported = await self._fetch_checked_sum(sources[source_index], source_index)
             except (CoframeError, TimeoutError) as error:
-                logger.warning("sum_not_imported", round=round_number, nodes=node_indices, error=repr(error))
+                logger.warning("sum_not_imported", round=round_number, source=source_index, error=repr(error))
                 continue
             size = sum(map(len, imported.exports))
-            logger.info("sum_imported", round=round_number, delta_count=len(expected.deltas), size=size)
+            logger.info("sum_imported", round=round_number, delta_count=len(imported.submissions), size=size)
             return imported
         return None
 
-    def _rank_source(self, node_indices: tuple[int, ...]) -> tuple[bool, tuple[int, ...]]:
-        """A region that still checks is healthy, and keeps its sum."""
-        return not set(node_indices) <= set(self._checkers.nodes), node_indices
+    async def _rank_sources(self, node_indices: Sequence[int]) -> list[int]:
+        """A region that still checks keeps its sum. If both do, one is overdue, and the other offers its sum first."""
+        request = OfferRequest(self._table.round_number, self._peers.node_index)
 
-    async def _fetch_checked_sum(self, expected: RegionChecksum, node_indices: tuple[int, ...]) -> ImportedSum:
+        async def fetch_offer(node_index: int) -> int:
+            with suppress(CoframeError):
+                await self._control.call(node_index, SUM_OFFER_PATH, bool, request)
+                return node_index
+            return await asyncio.sleep(FAILOVER_S, node_index)
+
+        preferred = [index for index in node_indices if index in self._checkers.nodes]
+        if len(preferred) > 1:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(FAILOVER_S):
+                    preferred = [await run_until_first(*map(fetch_offer, preferred))]
+        return sorted(node_indices, key=lambda index: (index not in preferred, index))
+
+    async def _fetch_checked_sum(self, expected: RegionChecksum, source_index: int) -> ImportedSum:
         submissions = self._list_submissions(expected.deltas)
         # Waiting as long as the payloads would take at most doubles the time.
         payload_bytes = sum(submission.payload.size for submission in submissions)
-        timeout_s = FAILOVER_S + self._peers.get_health_view().estimate_link_time_s(node_indices[0], payload_bytes)
+        timeout_s = FAILOVER_S + self._peers.get_health_view().estimate_link_time_s(source_index, payload_bytes)
         async with asyncio.timeout(timeout_s):
-            exports = [await self._fetch_export(submissions, node_indices, DISTANT_PART_COUNT)]
+            exports = [await self._fetch_export(submissions, source_index, self._peers.node_index)]
         compute = partial(self._accumulator.partial_sum.compute_export_checksum, exports, bytes.fromhex(expected.key))
         if (checksum := await asyncio.to_thread(compute)) != expected.checksum:
             raise IntegrityError(

@@ -39,11 +39,11 @@ from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, RecordBuilder
 from coframe.node.rounds.reducer import Reducer
-from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder
+from coframe.node.rounds.result_builder import REPEAT_PATH, RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
 from coframe.node.rounds.stalls import StallFinder
-from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH
+from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH, SUM_OFFER_PATH
 from coframe.node.rounds.timeouts import TIMEOUTS_PATH, TimeoutRecorder
 from coframe.node.rounds.update_prefetch import UpdatePrefetcher
 from coframe.node.runtime import NodeRuntime, open_runtime
@@ -105,8 +105,10 @@ class CoreWorker:
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
             SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
+            SUM_OFFER_PATH: self._follower.handle_sum_offer,
             SUM_EXPORT_PATH: self._follower.handle_sum_export,
             RESULT_PATH: self._builder.handle_result,
+            REPEAT_PATH: self._builder.handle_repeat,
             COPY_PATH: ResultCopier(runtime.blobs, self._follower, prefetcher).handle_copy,
             **prefetcher.get_routes(),
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),
