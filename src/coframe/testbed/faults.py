@@ -215,6 +215,9 @@ class FaultInjector:
             if fault.action is Action.PARTITION:
                 side = [node_index] if fault.region is None else self._workload.pool.list_region_nodes(fault.region)
                 stack.enter_context(self._pool.network.partition_nodes(side))
+            elif fault.action is Action.SLOW_LINK and fault.region and self._workload.uses_namespaces:
+                limit = fault.region, fault.peer_region or None, fault.rate_mb_s or 0
+                stack.enter_context(self._pool.network.limit_region_rate(*limit))
             elif fault.action is Action.SLOW_LINK:
                 stack.enter_context(self._pool.network.limit_node_rate(node_index, fault.rate_mb_s or 0))
             elif fault.action is Action.SLOW_DISK:

@@ -255,6 +255,7 @@ class Fault(Table, frozen=True, kw_only=True):
     target: Count | str = "leader"
     duration_s: Seconds = 10.0
     rate_mb_s: PositiveNumber | None = None  # For RATE_LIMIT_ACTIONS, in 10**6 bytes a second.
+    peer_region: RegionName | UnsetType = UNSET  # Limits a region's slow_link to its link with this region.
 
     def __post_init__(self) -> None:
         if self.action in RATE_LIMIT_ACTIONS and self.rate_mb_s is None:
@@ -322,13 +323,16 @@ class Workload(Table, frozen=True, kw_only=True):
             if any(set(other.between) == set(link.between) for other in self.links[:index]):
                 raise ValueError(f"link[{index}] repeats the link between {' and '.join(link.between)}")
         for index, fault in enumerate(self.fault):
-            is_routable = fault.action is not Action.SLOW_LINK and (
-                fault.action is not Action.PARTITION or fault.region
-            )
-            if self.uses_namespaces and not is_routable:
+            if self.uses_namespaces and fault.action in (Action.SLOW_LINK, Action.PARTITION) and not fault.region:
                 raise ValueError(
                     f"fault[{index}] is a {fault.action} of {fault.target!r}, but with real_tcp or loss_percent the "
-                    "only network fault is the partition of a region"
+                    "target of a network fault must be a region"
+                )
+            limits_region = self.uses_namespaces and fault.action is Action.SLOW_LINK
+            if fault.peer_region and not (limits_region and fault.peer_region in set(regions) - {fault.region}):
+                raise ValueError(
+                    f"fault[{index}].peer_region is {fault.peer_region!r}, expected another region than the target, "
+                    "in a slow_link with real_tcp"
                 )
             if fault.region is None:
                 continue

@@ -18,7 +18,7 @@ from coframe.testbed.network import namespaces
 from coframe.testbed.network.emulator import EmulatorSpec
 from coframe.testbed.network.links import Conditions, Endpoint
 from coframe.testbed.network.relay import get_private_host
-from coframe.testbed.workload import Action, Workload
+from coframe.testbed.workload import Action, Link, Workload
 
 NAMESPACE_FIRST_PORT = 7400
 
@@ -113,6 +113,23 @@ class EmulatedNetwork:
             yield
         finally:
             del self._conditions.node_rates_mb_s[node_index]
+            self._send(self._conditions)
+
+    @contextlib.contextmanager
+    def limit_region_rate(self, region: str, peer_region: str | None, rate_mb_s: float) -> Iterator[None]:
+        """Limit what the region's nodes exchange with those of ``peer_region``, or with those of each other region."""
+        links = {frozenset(link.between): link for link in self._workload.links}
+        slow_links = [
+            replace(links.get(frozenset((region, other)), Link(between=(region, other))), mbit_s=8 * rate_mb_s)
+            for other in ({peer_region} if peer_region else set(self._regions) - {region})
+        ]
+        self._conditions.slow_links += slow_links
+        self._send(self._conditions)
+        try:
+            yield
+        finally:
+            for link in slow_links:
+                self._conditions.slow_links.remove(link)
             self._send(self._conditions)
 
     def remove_links(self) -> None:

@@ -22,6 +22,7 @@ class Conditions(msgspec.Struct):
     endpoints: dict[int, Endpoint] = {}  # By process group.
     partitions: list[frozenset[int]] = []  # The nodes of each reach no other node.
     node_rates_mb_s: dict[int, float] = {}
+    slow_links: list[Link] = []  # Each replaces its regions' link for the packets between nodes.
 
     def is_partitioned(self, first_index: int, second_index: int) -> bool:
         return any((first_index in nodes) != (second_index in nodes) for nodes in self.partitions)

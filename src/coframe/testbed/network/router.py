@@ -26,6 +26,7 @@ _IPV4_WITHOUT_OPTIONS, _NETWORK_PREFIX = 0x45, int(IPv4Address(RUNNER_HOST)) >> 
 class PacketRouter:
     def __init__(self, addresses: Sequence[NodeAddress], regions: Sequence[str], devices: list[int], seed: int) -> None:
         self.links = LinkTable(regions)
+        self._slow_links = LinkTable(regions)
         self._devices = devices
         self._regions: list[str | None] = [None, *sorted(set(regions))]  # By namespace.
         self._node_indices = {region: index for index, region in enumerate(regions)}  # Any node of each region.
@@ -38,6 +39,7 @@ class PacketRouter:
         """A partition must consist of whole regions."""
         self._conditions = conditions
         self.links.apply_settings(conditions.links)
+        self._slow_links.apply_settings(conditions.slow_links)
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -59,13 +61,17 @@ class PacketRouter:
         if source is None or destination is None or (link := self.links.find_link(source, destination)) is None:
             os.write(device, packet)
             return
-        is_cut = not self._node_ports.isdisjoint(ports) and self._conditions.is_partitioned(
+        is_between_nodes, counted_link = not self._node_ports.isdisjoint(ports), link
+        is_cut = is_between_nodes and self._conditions.is_partitioned(
             self._node_indices[source], self._node_indices[destination]
         )
+        if is_between_nodes and any({source, destination} == set(item.between) for item in self._conditions.slow_links):
+            link = self._slow_links.find_link(source, destination) or link
         # A packet of N segments is lost N times as often, so TCP sees as many loss events as with an MTU of 1,500.
         is_lost = self._generator.random() < link.loss_fraction * max(1, len(packet) // SEGMENT_BYTES)
         if is_cut or is_lost or link.idle_at - now > max(MIN_QUEUE_S, 2 * link.delay_s):
             return
+        counted_link.byte_count += 0 if link is counted_link else len(packet)
         queue = self._queues.setdefault(link, deque())
         queue.append((link.schedule_bytes(len(packet), now), packet))
         if len(queue) == 1:
