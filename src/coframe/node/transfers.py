@@ -19,6 +19,7 @@ from coframe.node.control import ControlClient
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.health import PeerHealth
+from coframe.storage.blobs.link_meter import LinkLoad
 
 WORKER_REPORT_PATH = "/worker-report"
 CORE_WORKER_INDEX = MAX_INTEGER
@@ -45,6 +46,7 @@ class WorkerReport(Message, frozen=True):
     suspected_nodes: tuple[Count, ...] = ()  # Evidence for the failure detector of the worker's node, like the rates.
     rates_bytes_per_s: tuple[tuple[Count, Count], ...] = ()  # With the node index: a message's dict keys are strings.
     pause_ms: Count = 0  # The worker is quiet, and its next report is due this much later than usual.
+    link_loads: tuple[LinkLoad, ...] = ()
     answers: dict[str, AnswerProgress] = field(default_factory=dict)  # By site. Only a timeout's message uses it.
 
 

@@ -16,6 +16,7 @@ MIN_LONG_NODE_PATH_S = 0.025
 MIN_LONG_SITE_PATH_S = 0.06  # Hundreds of sites share a node's link, so each needs less of it.
 _MIN_ROUND_TRIP_US = struct.Struct("=148xI")  # tcpi_min_rtt of Linux's struct tcp_info.
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
+_ACKNOWLEDGED_BYTES = struct.Struct("=120xQ")  # tcpi_bytes_acked of Linux's struct tcp_info.
 _NO_SAMPLE = 0xFFFFFFFF
 _NO_LINGER = struct.pack("ii", 1, 0)
 
@@ -33,6 +34,15 @@ def measure_receive_idle_time(connection: socket.socket | None) -> float:
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
             return float(_LAST_DATA_RECEIVED_MS.unpack(info)[0] / 1000)
     return math.inf
+
+
+def count_acknowledged_bytes(connection: socket.socket | None) -> int:
+    """Return 0 once the socket is closed."""
+    if connection is not None:
+        with suppress(OSError, ValueError, struct.error):
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED_BYTES.size)
+            return int(_ACKNOWLEDGED_BYTES.unpack(info)[0])
+    return 0
 
 
 def _replace_bbr(connection: SocketOptions) -> None:

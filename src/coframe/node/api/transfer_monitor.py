@@ -184,6 +184,7 @@ class TransferMonitor:
                 suspected_nodes=tuple(self._health.unreported_suspicions),
                 rates_bytes_per_s=tuple(self._health.take_rates().items()),
                 pause_ms=round(1000 * pause_s),
+                link_loads=self._health.list_link_loads(),
                 answers=self._collect_answers(),
             )
             self._has_failed = False

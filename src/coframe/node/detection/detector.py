@@ -8,8 +8,9 @@ import math
 from collections import Counter
 from collections.abc import Mapping
 
-from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.detection.heartbeats import Heartbeat
+from coframe.node.detection.link_congestion import LinkCongestion
 from coframe.node.detection.round_trips import CONFIRMATION_COUNT, WINDOW_S, RoundTripEstimator
 from coframe.protocol.health import HealthView, NodeState
 
@@ -34,6 +35,10 @@ class FailureDetector:
         self.replies: dict[int, Heartbeat] = {}  # Of the other nodes that answered their last heartbeat.
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.probed_nodes: set[int] = set()  # Suspected for their link or disk, until they pass the probes.
+        self.congestion = LinkCongestion()
+        self.isolated_at = -math.inf  # When this node last had no replies of a majority.
+        self._stalled_since = math.inf  # This node, while a majority is not.
+        self._stall_confirmed_at = -math.inf
         self._lagged_at: dict[int, float] = {}  # Suspected for ``SLOW_NODE_EXPIRY_S`` from then.
         self._round_trips = [RoundTripEstimator(CONFIRMATION_COUNT) for _ in range(node_count)]
         self._rates = [(0, -math.inf)] * node_count  # The highest recent bytes a second, and its time.
@@ -50,6 +55,19 @@ class FailureDetector:
             if now - self.lost_at.get(node_index, -math.inf) < SLOW_NODE_EXPIRY_S:
                 self.record_lag(node_index, now)
             self.lost_at[node_index] = now
+        if 1 + len(self.replies) < self.majority:
+            self.isolated_at = now
+
+    def record_stalls(self, answering: Mapping[int, Heartbeat], now: float) -> None:
+        """A node that cannot commit while a majority can suspects itself, so that its sites and its work move.
+
+        After an election the nodes recover at different times, so the difference must last.
+        """
+        working_count = sum(item.is_available and not item.is_stalled for item in answering.values())
+        is_in_minority = answering[self.node_index].is_stalled and working_count >= self.majority
+        self._stalled_since = min(self._stalled_since, now) if is_in_minority else math.inf
+        if now - self._stalled_since >= FAILURE_TIMEOUT_S:
+            self._stall_confirmed_at = now
 
     def record_lag(self, node_index: int, now: float) -> None:
         """The node, which may be this one, has failed in a way that no probe can repeat."""
@@ -76,6 +94,10 @@ class FailureDetector:
         """Return this node's votes. Unless ``can_write``, it reaches no majority of the peer ports."""
         suspected = {index for index in self.lost_at if not self._is_available(index)} | self.probed_nodes
         suspected |= set() if can_write else {self.node_index}
+        suspected |= self.congestion.bypassed_nodes
+        # During a bypass, the stall may be due to a leader in the bypassed region.
+        if now - self._stall_confirmed_at < FAILOVER_S and not self.congestion.bypassed_nodes:
+            suspected.add(self.node_index)
         for index, lagged_at in sorted(self._lagged_at.items(), key=lambda item: -item[1]):
             has_spare_node = self.node_count - 1 - len(suspected) >= self.majority
             if now - lagged_at < (SLOW_NODE_EXPIRY_S if has_spare_node else RECENT_LAG_S):

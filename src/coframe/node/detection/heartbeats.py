@@ -21,6 +21,13 @@ class NodeProgress(Message, frozen=True):
     checking_nodes: tuple[int, ...] = ()  # ``CheckerSelection.get_held_nodes``.
 
 
+class RegionBypass(Message, frozen=True):
+    """A node's decision that the pool works without ``region``. The highest ``sequence_number`` applies."""
+
+    sequence_number: Count
+    region: str
+
+
 class Heartbeat(Message, frozen=True):
     is_available: bool  # The node reaches a metadata quorum and the control ports of a majority.
     is_publishing: bool
@@ -34,6 +41,8 @@ class Heartbeat(Message, frozen=True):
     has_certified_key: bool = True  # Without one, it cannot encrypt the log entry of a round's transition.
     round_trips_ms: tuple[Count, ...] = ()  # To each node.
     rates_bytes_per_s: tuple[Count, ...] = ()  # To each node.
+    congested_regions: tuple[tuple[str, Count], ...] = ()  # ``find_congested_regions``.
+    region_bypass: RegionBypass | None = None
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
     monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
 

@@ -113,6 +113,8 @@ class Peers:
             self._has_certified_key(),
             self.detector.list_round_trips_ms(),
             self.detector.list_rates(),
+            self.detector.congestion.congested_regions,
+            self.detector.congestion.own_bypass,
         )
 
     def build_heartbeat_reply(self) -> Heartbeat:

@@ -17,6 +17,7 @@ from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.balancing import compute_excess_counts, select_balanced_nodes, select_deficits
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH
+from coframe.node.health.link_arbiter import LinkArbiter
 from coframe.node.health.links import LINKS_PATH, LinkMonitor
 from coframe.node.health.node_health import HEALTH_PATH, measure_health
 from coframe.node.health.probing import PeerProber
@@ -166,6 +167,9 @@ class CoreWorker:
     async def monitor_links(self) -> None:
         await self._links.run()
 
+    async def arbitrate_links(self) -> None:
+        await LinkArbiter(self._runtime.blobs.peers, self.peers, self._view).run()
+
     async def raise_after_rewrite(self) -> None:
         await raise_after_rewrite(self._ledger, self._view)
 
@@ -194,6 +198,8 @@ class CoreWorker:
             self.peers.record_activity()
         if report.node_index == self.peers.node_index:
             self.peers.record_evidence(report.suspected_nodes, dict(report.rates_bytes_per_s))
+            if report.link_loads:
+                self.peers.detector.congestion.record_loads(report.worker_index, report.link_loads, time.monotonic())
             if report.is_volume_hung:
                 self.peers.record_lag(report.node_index)  # Its peers notice only while they have pieces to write.
         if (active := self._follower.active) is None:
@@ -269,6 +275,7 @@ async def run_core_worker(node_directory: Path) -> None:
                 worker.raise_after_rewrite(),
                 resign_while_slow(runtime, worker.peers),
                 PeerProber(runtime.blobs.peers, worker.peers).run(),
+                worker.arbitrate_links(),
                 resign_while_remote(runtime, worker.peers),
             )
 

@@ -24,6 +24,7 @@ class Channel:
         self._on_reply = on_reply
         self._connection: Connection | None = None
         self._error: OSError | None = None
+        self._acknowledged_bytes = 0
         self._request_ids = itertools.count(1)
         self._replies: dict[int, asyncio.Future[tuple[Reply, memoryview] | OSError]] = {}
         self._unsent_frames: dict[int, tuple[Request, memoryview]] = {}
@@ -36,6 +37,13 @@ class Channel:
     @property
     def pending_count(self) -> int:
         return len(self._replies)
+
+    def take_acknowledged_bytes(self) -> int:
+        """Return how many bytes the peer's TCP has acknowledged since the previous call."""
+        previous_count = self._acknowledged_bytes
+        if self._connection is not None and not self._connection.is_closed:
+            self._acknowledged_bytes = max(previous_count, self._connection.count_acknowledged_bytes())
+        return self._acknowledged_bytes - previous_count
 
     async def send_request(self, request: Request, body: memoryview) -> tuple[Reply, memoryview]:
         if self._error is not None:

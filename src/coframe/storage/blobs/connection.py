@@ -12,7 +12,12 @@ import msgspec
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.congestion import MIN_LONG_NODE_PATH_S, reset_connection, select_congestion_control
+from coframe.storage.congestion import (
+    MIN_LONG_NODE_PATH_S,
+    count_acknowledged_bytes,
+    reset_connection,
+    select_congestion_control,
+)
 
 MAX_HEADER_SIZE = 32 << 20  # A listing of 200,000 pieces.
 FRAME_TIMEOUT_S = 60.0
@@ -71,6 +76,9 @@ class Connection(asyncio.BufferedProtocol):
         if not self.is_closed:
             reset_connection(self._transport)
             self.connection_lost(None)
+
+    def count_acknowledged_bytes(self) -> int:
+        return count_acknowledged_bytes(self._transport.get_extra_info("socket"))
 
     def write_frame(self, request_id: int, header: object, body: Bytes = b"") -> None:
         """Queue a frame. The callers' limits on stripes in flight bound the queue."""

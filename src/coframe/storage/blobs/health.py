@@ -5,13 +5,16 @@ same load. Saturation of all nodes delays every request, and makes no node lag.
 """
 
 import asyncio
+import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 
-from coframe.concurrency.timing import MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
+from coframe.concurrency.timing import FAILOVER_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
 from coframe.protocol.health import HealthView
+from coframe.storage.blobs.link_meter import LinkLoad, LinkMeter
+from coframe.storage.blobs.placement import list_bypassed_peers
 
 LAG_TICK_S = TICK_S / 2  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
 MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
@@ -30,18 +33,34 @@ class PeerHealth:
     node, and a suspected one only while it lags.
     """
 
-    def __init__(self, node_index: int, node_count: int) -> None:
+    def __init__(self, node_index: int, node_count: int, on_bypass: Callable[[int], None] = lambda _: None) -> None:
+        """``on_bypass`` is called for each peer when it becomes one of ``list_bypassed_peers``."""
         self.view = HealthView.build_initial(node_index, node_count)
+        self.link_meters: defaultdict[int, LinkMeter] = defaultdict(LinkMeter)
+        self._on_bypass = on_bypass
+        self._own_bypass_at = -math.inf
         self.unreported_suspicions: set[int] = set()
         self._rates: dict[int, int] = {}  # The highest bytes a second to each distant node since the last report.
-        self._pending_bytes: Counter[int] = Counter()
         self._delivered_bytes: Counter[int] = Counter()
         self._overdue_requests: dict[asyncio.Task[None], int] = {}
         self._scorer: asyncio.Task[None] | None = None
 
     def adopt_view(self, view: HealthView) -> None:
-        self.view = view
+        previous, self.view = self.view, view
         self.unreported_suspicions -= view.suspected_nodes
+        for node_index in list_bypassed_peers(view) - list_bypassed_peers(previous):
+            if view.node_index in view.excluded_nodes:
+                self._own_bypass_at = time.monotonic()
+            self._on_bypass(node_index)
+
+    def should_refuse_submissions(self) -> bool:
+        """Return whether this node's region has just been excluded. A site that stays longer reaches no other."""
+        return self.view.node_index in self.view.excluded_nodes and time.monotonic() - self._own_bypass_at < FAILOVER_S
+
+    def list_link_loads(self) -> tuple[LinkLoad, ...]:
+        """Return those of the distant nodes."""
+        now, is_distant = time.monotonic(), self.view.get_round_trip_s
+        return tuple(meter.measure_load(index, now) for index, meter in self.link_meters.items() if is_distant(index))
 
     def suspect_node(self, node_index: int) -> None:
         if node_index < len(self.view.states) and node_index not in self.view.suspected_nodes:
@@ -68,11 +87,11 @@ class PeerHealth:
     def measure_transfer(self, node_index: int, byte_count: int) -> Iterator[None]:
         """The link's rate counts all bytes that the node acknowledges while this request is pending."""
         started_at, initial_bytes = time.monotonic(), self._delivered_bytes[node_index]
-        self._pending_bytes[node_index] += byte_count
+        self.link_meters[node_index].add_pending_bytes(byte_count, started_at)
         try:
             yield
         finally:
-            self._pending_bytes[node_index] -= byte_count
+            self.link_meters[node_index].pending_bytes -= byte_count
         self._delivered_bytes[node_index] += byte_count
         if byte_count >= MIN_RATE_SAMPLE_BYTES and (round_trip_s := self.view.get_round_trip_s(node_index)):
             rate = (self._delivered_bytes[node_index] - initial_bytes) / max(
@@ -119,7 +138,8 @@ class PeerHealth:
         """
         started_at = time.monotonic()
         link_times_s = {
-            index: self.view.estimate_link_time_s(index, self._pending_bytes[index] + byte_count) for index in requests
+            index: self.view.estimate_link_time_s(index, self.link_meters[index].pending_bytes + byte_count)
+            for index in requests
         }
         while len(requests) - len(pending := _list_pending_nodes(requests)) < reference_count:
             await asyncio.wait([requests[node] for node in pending], return_when=asyncio.FIRST_COMPLETED)

@@ -71,6 +71,12 @@ class Peer:
         if self.is_live and self._unanswered_tick_count < MAX_UNANSWERED_TICK_COUNT - FAILURE_TICK_COUNT:
             self._silent_tick_count = 0
 
+    def abort_transfers(self) -> None:
+        """Fail the bulk requests and drop their unsent bytes, which would delay Raft on a congested link."""
+        for index in self._bulk_indices:
+            if (channel := self._channels.get(index)) is not None and channel.pending_count:
+                channel.close(ConnectionAbortedError(f"the link to node {self._node_index} is bypassed"))
+
     async def close(self) -> None:
         self._close_channels()
         if self._monitor is not None:
@@ -113,7 +119,9 @@ class Peer:
                 await asyncio.sleep(TICK_S)
                 self._silent_tick_count += 1
                 self._unanswered_tick_count += 1
-                link_s = SILENT_ROUND_TRIP_COUNT * self._health.view.get_round_trip_s(self._node_index)
+                if link_s := SILENT_ROUND_TRIP_COUNT * self._health.view.get_round_trip_s(self._node_index):
+                    byte_count = sum(channel.take_acknowledged_bytes() for channel in self._channels.values())
+                    self._health.link_meters[self._node_index].record_acknowledged_bytes(byte_count, time.monotonic())
                 if self._silent_tick_count - link_s / TICK_S >= (
                     FAILURE_TICK_COUNT if self.is_live else RECONNECT_TICK_COUNT
                 ):
@@ -147,7 +155,7 @@ class PeerGroup:
         self.node_index = network.node_index
         self.node_count = len(network.addresses)
         self.fault_tolerance = get_fault_tolerance(self.node_count)
-        self.health = PeerHealth(network.node_index, self.node_count)
+        self.health = PeerHealth(network.node_index, self.node_count, self._abort_transfers)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
@@ -223,6 +231,10 @@ class PeerGroup:
         await self.health.close()
         for peer in self._peers.values():
             await peer.close()
+
+    def _abort_transfers(self, node_index: int) -> None:
+        if node_index in self._peers:
+            self._peers[node_index].abort_transfers()
 
     def _record_loss(self, node_index: int) -> None:
         """A congested link loses and regains its connections, and each write that tries it in between stalls."""

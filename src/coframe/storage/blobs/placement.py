@@ -25,6 +25,21 @@ def has_distant_regions(view: HealthView) -> bool:
     )
 
 
+def list_bypassed_peers(view: HealthView) -> set[int]:
+    """Return the nodes in distant regions, if the pool has excluded all nodes of their region or of this node's."""
+
+    def is_region_excluded(index: int) -> bool:
+        return view.excluded_nodes.issuperset(view.list_region_nodes(view.get_region(index)))
+
+    return {
+        index
+        for index in range(len(view.states) if view.excluded_nodes and has_distant_regions(view) else 0)
+        if view.get_region(index) != view.get_region(view.node_index)
+        and view.get_round_trip_s(index) >= MIN_DISTANT_ROUND_TRIP_S
+        and (is_region_excluded(index) or is_region_excluded(view.node_index))
+    }
+
+
 def select_regional_nodes(view: HealthView, node_count: int) -> frozenset[int]:
     """Return all nodes of the checking regions, or none if those are near or too small for a compact code."""
     regions = set(map(view.get_region, view.checking_nodes if has_distant_regions(view) else ()))

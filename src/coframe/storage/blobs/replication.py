@@ -171,7 +171,9 @@ class Replication:
             raise UnavailableError(f"{counts.total()} nodes have made a piece durable, expected {len(self._transfers)}")
 
     async def _choose_holders(self) -> None:
-        fault_tolerance = self._peers.fault_tolerance
+        fault_tolerance, is_submission = self._peers.fault_tolerance, self._blob.kind is BlobKind.SUBMISSION
+        if is_submission and self._peers.health.should_refuse_submissions():
+            raise RefusalError(Reason.NODE_BUSY, "this node's links to the other regions are slow")
         share_size = Piece(self._blob, self._max_data_shard_count).size
         full_nodes = await self._replicator.list_full_nodes(share_size, self._may_use_reserve)
         candidates = await self._wait_for_candidates()
@@ -184,7 +186,6 @@ class Replication:
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
             avoided_nodes = set(lagging_nodes[:1])
-        is_submission = self._blob.kind is BlobKind.SUBMISSION
         regional_nodes = select_regional_nodes(health.view, self._peers.node_count) if is_submission else frozenset()
         # Another region's node stands in for a regional one that is absent.
         holder_count = min(len(candidates) - len(avoided_nodes), len(regional_nodes) or len(candidates))

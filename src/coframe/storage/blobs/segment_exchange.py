@@ -23,12 +23,13 @@ from coframe.storage.blobs.messages import (
     Reply,
 )
 from coframe.storage.blobs.peers import PeerGroup
+from coframe.storage.blobs.placement import list_bypassed_peers
 from coframe.storage.blobs.segments import Segment, get_prefix_size, select_prefix
 from coframe.storage.blobs.space import WriteClass
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 from coframe.storage.blobs.working_copies import WorkingCopies
 
-# A paused node must not delay every failover. The last reply may take this much more than twice the time of the others.
+# A slow minority must not delay every failover. Its replies may take this much more than twice a majority's time.
 LAST_REPLY_GRACE_S = 0.25
 CONCURRENT_FETCH_COUNT = 32
 
@@ -60,17 +61,20 @@ class SegmentExchange:
     async def get_offset(self, upload_key: str) -> int:
         """Return how many bytes from the start of the upload the nodes hold between them."""
         loop, replies = asyncio.get_running_loop(), dict[int, Reply]()
-        started_at = loop.time()
+        started_at, nodes = loop.time(), self._list_source_nodes()
+        round_trips_s = {index: self.peers.health.view.get_round_trip_s(index) for index in nodes}
 
         def record_replies(current: dict[int, Reply]) -> bool:
             replies.update(current)
-            if replies and len(replies) == self.peers.node_count - 1:
-                timeout.reschedule(2 * loop.time() - started_at + LAST_REPLY_GRACE_S)
+            if len(replies) > self.peers.fault_tolerance:
+                link_s = max((round_trips_s[index] for index in nodes if index not in replies), default=0)
+                reply_s = max(loop.time() - started_at, link_s)
+                timeout.reschedule(started_at + min(2 * reply_s + LAST_REPLY_GRACE_S, FAILURE_TIMEOUT_S))
             return False
 
         with suppress(TimeoutError):
             async with asyncio.timeout(FAILURE_TIMEOUT_S) as timeout:
-                replies |= await self.peers.query_nodes(ListSegments(upload_key), None, record_replies)
+                replies |= await self.peers.query_nodes(ListSegments(upload_key), nodes, record_replies)
         return get_prefix_size(select_prefix(_list_holders(replies)))
 
     async def fetch_missing_segments(self, upload_key: str, blob: BlobRef, write_class: WriteClass) -> None:
@@ -100,7 +104,8 @@ class SegmentExchange:
             local = [(None, segment) for segment in await run_disk_task(self.working_copies.list_segments, upload_key)]
             if is_complete({}):
                 return
-            sources = select_sources(await self.peers.query_nodes(ListSegments(upload_key), None, is_complete))
+            replies = await self.peers.query_nodes(ListSegments(upload_key), self._list_source_nodes(), is_complete)
+            sources = select_sources(replies)
             if (offset := get_prefix_size(sources)) < blob.size:
                 message = f"the reachable nodes have the upload up to offset {offset}, expected {blob.size}"
                 raise RefusalError(Reason.OFFSET_MISMATCH, message)
@@ -109,6 +114,10 @@ class SegmentExchange:
 
     async def discard_upload(self, upload_key: str) -> None:
         await self.peers.query_nodes(DiscardUpload(upload_key), timeout_s=FAILURE_TIMEOUT_S)
+
+    def _list_source_nodes(self) -> list[int]:
+        """A site sends its bytes again sooner than a congested link delivers them."""
+        return sorted(set(range(self.peers.node_count)) - list_bypassed_peers(self.peers.health.view))
 
 
 class Mirror:

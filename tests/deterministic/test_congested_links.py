@@ -1,0 +1,202 @@
+"""The real heartbeats, votes and link arbiter of five nodes, in virtual time, on links with modelled rates."""
+
+import asyncio
+import math
+import time
+from itertools import permutations
+from types import SimpleNamespace
+
+import pytest
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.health.link_arbiter import LinkArbiter
+from coframe.node.rounds.peers import Peers
+from coframe.storage.blobs.link_meter import LinkLoad
+from tests.deterministic.loop import VirtualLoop
+
+REGIONS = "aabbc"
+ROUND_TRIPS_S = {"ab": 0.07, "ac": 0.15, "bc": 0.25}
+HEALTHY_RATES = {"ab": 250e6, "ac": 125e6, "bc": 62e6}  # Bytes a second.
+PENDING_BYTES = 50_000_000  # From each checking node to each node of the other checking region.
+MAX_EXCLUSION_S = 5.0
+
+
+def get_link(first_index: int, second_index: int) -> str:
+    return "".join(sorted(REGIONS[first_index] + REGIONS[second_index]))
+
+
+class Pool:
+    def __init__(self) -> None:
+        self.rates = dict(HEALTHY_RATES)
+        self.loaded_link: str | None = None
+        self.silent_links: set[str] = set()
+        self.views = [
+            SimpleNamespace(
+                has_contact=True,
+                is_stalled=False,
+                is_quiet=False,
+                state=SimpleNamespace(round_number=1),
+                correct_clock=lambda _: None,
+            )
+            for _ in REGIONS
+        ]
+        self.nodes = [self._create_node(index) for index in range(len(REGIONS))]
+
+    def _create_node(self, index: int) -> Peers:
+        async def call(target_index, *_):
+            link = get_link(index, target_index)
+            await asyncio.sleep(3600 if link in self.silent_links else ROUND_TRIPS_S.get(link, 0.001))
+            return self.nodes[target_index].build_heartbeat()
+
+        settings = SimpleNamespace(node_index=index, node_count=len(REGIONS), majority=3)
+        control = SimpleNamespace(call=call)
+        return Peers(settings, control, self.views[index], lambda: None, list_regions=lambda: tuple(REGIONS))
+
+    def _list_loads(self, index: int, links, is_shared: bool) -> tuple[LinkLoad, ...]:
+        def get_share(other: int) -> int:
+            sender_count = REGIONS.count(REGIONS[index]) if is_shared else 1
+            return round(self.rates[get_link(index, other)] / sender_count / REGIONS.count(REGIONS[other]))
+
+        others = [other for other in range(len(REGIONS)) if get_link(index, other) in links]
+        return tuple(LinkLoad(other, PENDING_BYTES, get_share(other), 10_000) for other in others)
+
+    async def _run_node(self, index: int) -> None:
+        async def report_loads() -> None:
+            while True:
+                loads = self._list_loads(index, [self.loaded_link], is_shared=True)
+                self.nodes[index].detector.congestion.record_loads(0, loads, time.monotonic())
+                await asyncio.sleep(0.25)
+
+        health = SimpleNamespace(list_link_loads=lambda: self._list_loads(index, self.rates, is_shared=False))
+        blob_peers = SimpleNamespace(health=health, send_request=lambda *_: asyncio.sleep(1))
+        arbiter = LinkArbiter(blob_peers, self.nodes[index], self.views[index])
+        await run_until_first(self.nodes[index].run(), arbiter.run(), report_loads())
+
+    def list_excluded_regions(self) -> set[str]:
+        """Return each distinct opinion of the nodes."""
+        return {"".join(sorted({REGIONS[index] for index in node.get_excluded_nodes()})) for node in self.nodes}
+
+    async def record_exclusions(self, duration_s: float) -> set[str]:
+        exclusions = set()
+        for _ in range(math.ceil(duration_s / 0.1)):
+            await asyncio.sleep(0.1)
+            exclusions |= self.list_excluded_regions()
+        return exclusions - {""}
+
+
+@pytest.fixture
+def run_scenario(monkeypatch):
+    def run(scenario) -> None:
+        loop = VirtualLoop(lambda *_: 0.0)
+        monkeypatch.setattr(time, "monotonic", loop.time)
+
+        async def run_pool() -> None:
+            async def start_scenario() -> None:
+                await asyncio.sleep(20)
+                await scenario(pool)
+
+            pool = Pool()
+            await run_until_first(start_scenario(), *map(pool._run_node, range(len(REGIONS))))
+
+        try:
+            loop.run_main(run_pool())
+            if loop.violation is not None:
+                raise loop.violation
+        finally:
+            loop.close()
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("loaded_link", "slow_rates", "expected_region"),
+    [
+        ("ab", {"ab": 5e6, "ac": 5e6}, "a"),
+        ("ab", {"ab": 2.5e6, "bc": 2.5e6}, "b"),
+        ("ab", {"ab": 12.5e6}, "b"),
+        ("ab", {"ab": 12.5e6, "ac": 20e6}, "a"),
+        ("bc", {"bc": 5e6, "ac": 5e6}, "c"),
+    ],
+)
+def test_pool_works_without_one_end_of_a_congested_link(run_scenario, loaded_link, slow_rates, expected_region):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = loaded_link, HEALTHY_RATES | slow_rates
+        assert await pool.record_exclusions(MAX_EXCLUSION_S) == {expected_region}
+        assert pool.list_excluded_regions() == {expected_region}
+        pool.loaded_link = None  # The idle link must not bring the region back during the round.
+        await asyncio.sleep(60)
+        assert pool.list_excluded_regions() == {expected_region}
+        for view in pool.views:
+            view.state.round_number += 1
+        await asyncio.sleep(2)
+        assert pool.list_excluded_regions() == {""}
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("rates", [{"ab": 12e6, "ac": 12e6, "bc": 12e6}, {"ab": 60e6}, HEALTHY_RATES])
+def test_saturated_link_stays_in_use_unless_another_is_much_faster(run_scenario, rates):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = "ab", HEALTHY_RATES | rates
+        assert await pool.record_exclusions(60) == set()
+
+    run_scenario(scenario)
+
+
+def test_saturation_of_the_remaining_link_does_not_bring_the_slow_region_back(run_scenario):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = "ab", {"ab": 5e6, "ac": 5e6, "bc": 30e6}
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        pool.loaded_link = "bc"
+        assert await pool.record_exclusions(60) == {"a"}
+        assert pool.list_excluded_regions() == {"a"}
+
+    run_scenario(scenario)
+
+
+def test_wrong_choice_is_corrected(run_scenario):
+    """The arbiter measures only what it sends, and region a may be slow in the other direction."""
+
+    async def scenario(pool):
+        pool.loaded_link, pool.rates["ab"] = "ab", 5e6
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        pool.loaded_link, pool.rates["ac"] = "ac", 5e6
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        assert pool.list_excluded_regions() == {"a"}
+
+    run_scenario(scenario)
+
+
+def test_link_that_drops_the_heartbeats_counts_as_congested(run_scenario):
+    async def scenario(pool):
+        pool.silent_links, pool.rates["ac"] = {"ab"}, 2e6
+        await asyncio.sleep(2 + MAX_EXCLUSION_S)
+        assert pool.nodes[2].get_excluded_nodes() == pool.nodes[4].get_excluded_nodes() == {0, 1}
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("first_region", "second_region"), list(permutations("ab")))
+def test_bypassed_region_works_again_when_another_is_lost(run_scenario, first_region, second_region):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates = "ab", HEALTHY_RATES | {"ab": 5e6, f"{first_region}c": 5e6}
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        pool.loaded_link, pool.silent_links = None, {"ab", f"{second_region}c"}
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        assert {REGIONS[index] for index in pool.nodes[4].get_excluded_nodes()} == {second_region}
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("stalled_nodes", "expected"), [([0, 1], {"a"}), ([0, 1, 2, 3], set())])
+def test_stalled_minority_is_excluded_until_it_commits_again(run_scenario, stalled_nodes, expected):
+    async def scenario(pool):
+        for index in stalled_nodes:
+            pool.views[index].is_stalled = True
+        assert await pool.record_exclusions(MAX_EXCLUSION_S) == expected
+        for index in stalled_nodes:
+            pool.views[index].is_stalled = False
+        await asyncio.sleep(7)
+        assert pool.list_excluded_regions() == {""}
+
+    run_scenario(scenario)
