@@ -158,3 +158,24 @@ async def test_small_answer_is_stored_on_the_checking_nodes_of_one_data_centre(s
     cluster = await start_cluster(3)
     cluster.stores[2].peers.health.adopt_view(build_view("abc", 2, round_trip_ms=0))
     assert cluster.get_holdings(await MaintainedCluster(cluster).save_blob(20_000, node=2)) == {0: [1], 1: [1]}
+
+
+async def test_recoding_after_a_fault_does_not_delay_the_check_of_a_later_round(start_cluster, monkeypatch):
+    """The status allows no failure while an ended round is unchecked, and recoding across regions takes minutes."""
+    cluster = await start_regions(start_cluster, "aabbc")
+    pool = MaintainedCluster(cluster)
+    await pool.run_until_idle()
+    for node in (0, 1):
+        await cluster.stop_node(node)
+    await cluster.stores[2].peers.query_nodes(Ping())
+    blobs = [await pool.save_blob(BLOB_SIZE // 8, node=2) for _ in range(4)]
+    for node in (0, 1):
+        await cluster.start_node(node)
+    await wait_until(lambda: all(len(store.peers.list_live_nodes()) == 5 for store in cluster.stores.values()))
+    monkeypatch.setattr("coframe.storage.blobs.repair.MAX_RECODING_S", 0, raising=False)
+    for pool.ended_round_number in (1, 2):
+        status = await pool.get_maintenance(0).run_pass()
+        assert status.is_conclusive and status.is_repair_complete
+        assert any(0 not in cluster.get_holdings(blob) for blob in blobs)
+    await pool.run_until_idle()
+    assert all(cluster.get_holdings(blob) == {node: [3] for node in range(5)} for blob in blobs)

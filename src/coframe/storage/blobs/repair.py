@@ -27,6 +27,7 @@ from coframe.storage.blobs.throttle import Throttle
 DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
 MAX_LISTING_GAP_S = 120.0  # Two listings that are further apart do not show that a node was silent in between.
 DISTANT_CONCURRENCY = 16  # Of the rounds, and of all their blobs. With distant nodes, both mostly wait for replies.
+MAX_RECODING_S = 5.0  # In one check. No other round is checked meanwhile, and an unchecked one leaves no failure margin.
 MAX_BUFFERED_BYTES = 128 << 20  # Unless one blob is larger.
 
 
@@ -172,8 +173,9 @@ class Repairer:
         """
         # All nodes use one order, so that even nearly full disks complete some blob, which frees its full copies.
         if blobs := [blob for blob in blobs if self._needs_recoding(blob, inventory.holdings[blob])]:
+            end_time = time.monotonic() + MAX_RECODING_S
             async with self._recoding_lock:
-                await self._recode_in_order(sorted(blobs, key=lambda blob: blob.digest), inventory, check)
+                await self._recode_in_order(sorted(blobs, key=lambda blob: blob.digest), inventory, check, end_time)
 
     def _needs_recoding(self, blob: BlobRef, holdings: Holdings) -> bool:
         piece = self._store.get_at_rest_piece(blob)
@@ -181,8 +183,15 @@ class Repairer:
             return False
         return holdings.get(self._node_index) != {piece.data_shard_count} and not self._store.is_at_rest(holdings)
 
-    async def _recode_in_order(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
+    async def _recode_in_order(
+        self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck, end_time: float
+    ) -> None:
+        """Stop at the first shard that is added after ``end_time``. The round's next check continues."""
+        has_added_shard = False
         for blob in blobs:
+            if has_added_shard and time.monotonic() >= end_time:
+                check.is_work_left = True
+                return
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
             code = piece.data_shard_count
             own_codes = holdings.get(self._node_index, set())
@@ -194,8 +203,9 @@ class Repairer:
                 check.is_work_left = True
                 continue
             is_in_order = bool(own_codes) and all(code in holdings.get(index, ()) for index in range(self._node_index))
-            if code not in own_codes and not await self._add_piece(piece, holdings, check, is_in_order):
+            if (lacks_shard := code not in own_codes) and not await self._add_piece(piece, holdings, check, is_in_order):
                 continue
+            has_added_shard |= lacks_shard
             obsolete_codes = holdings[self._node_index] - {code}
             if all(code in holdings.get(node_index, ()) for node_index in range(self._node_count)):
                 for obsolete_code in obsolete_codes:
