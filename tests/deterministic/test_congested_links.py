@@ -148,6 +148,8 @@ def test_saturation_of_the_remaining_link_does_not_bring_the_slow_region_back(ru
         pool.loaded_link, pool.rates = "ab", {"ab": 5e6, "ac": 5e6, "bc": 30e6}
         await asyncio.sleep(MAX_EXCLUSION_S)
         pool.loaded_link = "bc"
+        for index in (0, 1, 4):
+            pool.nodes[index].record_evidence([2], {})
         assert await pool.record_exclusions(60) == {"a"}
         assert pool.list_excluded_regions() == {"a"}
 

@@ -92,7 +92,10 @@ class FailureDetector:
 
     def list_suspected_nodes(self, now: float, can_write: bool) -> tuple[int, ...]:
         """Return this node's votes. Unless ``can_write``, it reaches no majority of the peer ports."""
-        suspected = {index for index in self.lost_at if not self._is_available(index)} | self.probed_nodes
+        suspected = {index for index in self.lost_at if not self._is_available(index)}
+        if self.node_index in self.congestion.bypassed_nodes:  # From here, the working regions appear slow.
+            return tuple(sorted(suspected | self.congestion.bypassed_nodes))
+        suspected |= self.probed_nodes
         suspected |= set() if can_write else {self.node_index}
         suspected |= self.congestion.bypassed_nodes
         # During a bypass, the stall may be due to a leader in the bypassed region.
