@@ -326,7 +326,7 @@ class Workload(Table, frozen=True, kw_only=True):
             if self.uses_namespaces and fault.action in (Action.SLOW_LINK, Action.PARTITION) and not fault.region:
                 raise ValueError(
                     f"fault[{index}] is a {fault.action} of {fault.target!r}, but with real_tcp or loss_percent the "
-                    "target of a network fault must be a region"
+                    "target of a network fault must be the name of a region"
                 )
             limits_region = self.uses_namespaces and fault.action is Action.SLOW_LINK
             if fault.peer_region and not (limits_region and fault.peer_region in set(regions) - {fault.region}):
