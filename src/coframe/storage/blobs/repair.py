@@ -27,7 +27,9 @@ from coframe.storage.blobs.throttle import Throttle
 DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
 MAX_LISTING_GAP_S = 120.0  # Two listings that are further apart do not show that a node was silent in between.
 DISTANT_CONCURRENCY = 16  # Of the rounds, and of all their blobs. With distant nodes, both mostly wait for replies.
-MAX_RECODING_S = 5.0  # In one check. No other round is checked meanwhile, and an unchecked one leaves no failure margin.
+MAX_RECODING_S = (
+    5.0  # In one check. No other round is checked meanwhile, and an unchecked one leaves no failure margin.
+)
 MAX_BUFFERED_BYTES = 128 << 20  # Unless one blob is larger.
 
 
@@ -203,7 +205,9 @@ class Repairer:
                 check.is_work_left = True
                 continue
             is_in_order = bool(own_codes) and all(code in holdings.get(index, ()) for index in range(self._node_index))
-            if (lacks_shard := code not in own_codes) and not await self._add_piece(piece, holdings, check, is_in_order):
+            if (lacks_shard := code not in own_codes) and not await self._add_piece(
+                piece, holdings, check, is_in_order
+            ):
                 continue
             has_added_shard |= lacks_shard
             obsolete_codes = holdings[self._node_index] - {code}
