@@ -12,4 +12,4 @@
 
 **Test.** In `tests/logs/test_sampled_changes.py`: `test_slow_episode_in_degrees_is_not_trained_on_before_a_batch_has_a_fast_one` and `test_episodes_adjacent_to_an_outlier_decide_its_unit`. `test_slow_episode_in_degrees_within_the_ranges_of_the_pool_is_not_trained_on` is expected to fail.
 
-**Cost.** A batch with outliers indexes up to 384 more episodes, or 48 more large bags. One without any, or with a declared unit, indexes none.
+**Cost.** A batch with outliers indexes up to 384 more episodes, or 48 more large bags. One without any, or with a declared unit, indexes none. With 6,000 HDF5 files that were all outliers, the first batch took 14.1, 20.5 and 21.9 s of CPU time, against 14.3, 17.4 and 16.2 s without the check, alternately on a shared machine.

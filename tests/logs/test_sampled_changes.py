@@ -427,15 +427,40 @@ def test_slow_episode_in_degrees_within_the_ranges_of_the_pool_is_not_trained_on
         assert count_usable_transitions(tmp_path, arms_stem) <= ARMS_TRANSITION_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: no key of the copy is equal"
-)
 def test_copy_of_a_held_out_episode_with_other_actions_and_pixels_is_not_trained_on(tmp_path):
     write_files(tmp_path / "logs", range(3))
     shutil.copy(tmp_path / "logs/0/0.hdf5", tmp_path / "logs/copy.hdf5")
     with h5py.File(tmp_path / "logs/copy.hdf5", "a") as file:
         images, actions = file["data/demo_0/obs/top_image"], file["data/demo_0/actions"]
         images[:], actions[:] = images[:] ^ 1, actions[:].round(2)
+    training, _ = read_sides(tmp_path, logs=LogOptions(held_out=("0/0.hdf5",)))
+    assert training.isdisjoint(read_frames(tmp_path / "logs/copy.hdf5"))
+
+
+def write_changed_copy(original_path, path, first_row=0, has_other_frames=False):
+    with h5py.File(original_path) as original, h5py.File(path, "w") as file:
+        images, actions = (original[f"data/demo_0/{key}"][first_row:] for key in ("obs/top_image", "actions"))
+        file["data/demo_0/obs/top_image"] = ~images if has_other_frames else images ^ 1
+        file["data/demo_0/actions"] = actions.round(2)
+
+
+def test_changed_copy_is_in_no_training_batch_but_another_run_of_its_actions_is(tmp_path, logs_directory, monkeypatch):
+    write_changed_copy(logs_directory / "1/30.hdf5", logs_directory / "copy.hdf5")
+    write_changed_copy(logs_directory / "1/30.hdf5", logs_directory / "run.hdf5", has_other_frames=True)
+    copied_frames, run_frames = (read_frames(logs_directory / name) for name in ("copy.hdf5", "run.hdf5"))
+    lower_limits(monkeypatch, 80)
+    with open_source(tmp_path, logs=LogOptions(held_out=("1/30.hdf5",))) as source:
+        source.fill_cache(10**6, b"")
+        frames = collect_buffered_frames(source)
+    assert run_frames & frames and copied_frames.isdisjoint(frames)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: only equal lengths are compared"
+)
+def test_changed_copy_of_a_part_of_a_held_out_episode_is_not_trained_on(tmp_path):
+    write_files(tmp_path / "logs", range(3))
+    write_changed_copy(tmp_path / "logs/0/0.hdf5", tmp_path / "logs/copy.hdf5", first_row=2)
     training, _ = read_sides(tmp_path, logs=LogOptions(held_out=("0/0.hdf5",)))
     assert training.isdisjoint(read_frames(tmp_path / "logs/copy.hdf5"))
 

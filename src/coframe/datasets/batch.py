@@ -8,6 +8,7 @@ import numpy as np
 
 from coframe.aggregation.validation import HORIZON
 from coframe.datasets.assumptions import group_ambiguities
+from coframe.datasets.changed_copies import BatchEpisode, find_changed_copies
 from coframe.datasets.clips import ClipReader, count_windows
 from coframe.datasets.disk_cache import READER_VERSION, DiskCache, derive_key
 from coframe.datasets.episode_keys import NO_KEYS, EpisodeKeys, KeyCache, compute_version_keys, get_modification_time
@@ -46,7 +47,7 @@ class EpisodeBatch:
     def __init__(self, logs: Logs, settings: BatchSettings, evaluation_batch: "EpisodeBatch | None" = None) -> None:
         """Raises MismatchError if the logs do not have the stem's inputs.
 
-        A later batch takes from `evaluation_batch` the step.
+        A later batch takes from `evaluation_batch` the step, and the held-out episodes whose copies it leaves out.
         """
         self._settings, self._split = settings, settings.split
         self.step: Step
@@ -63,6 +64,7 @@ class EpisodeBatch:
         self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
             self._assign_sides(split)
+            self._exclude_changed_copies(evaluation_batch or self)
         self.training = self.create_reader(1, is_held_out=False)
 
     def _assign_sides(self, split: HeldOutSplit) -> None:
@@ -92,6 +94,28 @@ class EpisodeBatch:
             exclusions.append(f"{message}; they are left out until the next rescan")
         logs.findings.exclusions += exclusions
         self.adjustments += exclusions
+
+    def _list_episodes(self, is_held_out: bool) -> list[BatchEpisode]:
+        indices = np.flatnonzero(self.is_assigned & (self.is_held_out == is_held_out))
+        return [BatchEpisode(self.logs, index) for index in indices.tolist()]
+
+    def _exclude_changed_copies(self, evaluation_batch: "EpisodeBatch") -> None:
+        """Revisions are scored only on the held-out episodes of `evaluation_batch`."""
+        candidates, originals = (
+            self._list_episodes(is_held_out=False),
+            evaluation_batch._list_episodes(is_held_out=True),
+        )
+        with require_store():
+            pairs = list(find_changed_copies(candidates, originals))
+        if indices := sorted({copy.episode_index for copy, _ in pairs}):
+            self.is_assigned[indices] = False
+            first, original = (item.episode for item in pairs[0])
+            message = (
+                f"{len(indices):,} episodes are not trained on, because they have nearly the actions and the frames of "
+                f"a held-out one; {first.name} of {first.path} resembles {original.name} of {original.path}"
+            )
+            self.logs.findings.exclusions.append(message)
+            self.adjustments.append(message)
 
     def _hold_out_named_episodes(self, split: HeldOutSplit, copy_keys: EpisodeKeys) -> list[str]:
         """Return the exclusions. Raises MismatchError if named episodes can be among the others, unrecognized."""
