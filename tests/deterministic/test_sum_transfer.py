@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from coframe.node.rounds import accumulator, sum_transfer
 from coframe.node.rounds.evaluator import Evaluator
+from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
-from tests.deterministic.loop import PROCESS
+from tests.deterministic.loop import PROCESS, START_TIME_S
 from tests.deterministic.mutations import Edit, compile_edits
 from tests.deterministic.scenario import Behavior, Fault, Scenario
 from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
@@ -80,6 +81,35 @@ def test_takeover_of_a_large_model_copies_no_sum_and_does_not_deadlock(monkeypat
     times = get_first_times(world)
     assert times["sum_imported"] < times["state_ended"] < times["fault_started"] + OUTAGE_S
     assert [sum_counts[f"node{index}/core"] for index in (2, 3, 4)] == [1, 1, 1]  # The first round has no fills.
+
+
+@pytest.mark.parametrize("early_index", [2, 3])
+def test_long_election_after_the_loss_costs_neither_the_import_nor_a_checking_node(monkeypatch, early_index):
+    """The nodes lose and regain their contact with etcd at different times, as on separate machines."""
+    world, build_heartbeat, fetch_export = World(0, 5), Peers.build_heartbeat, SumTransfer._fetch_export
+    loss_times = []
+    world.observers.append(lambda event: event.name == "fault_started" and loss_times.append(event.time_s))
+
+    def build_during_election(peers):
+        elapsed_s = asyncio.get_running_loop().time() - START_TIME_S - min(loss_times, default=math.inf)
+        start_s, end_s = (1, 5) if peers.node_index == early_index else (1.5, 6)
+        heartbeat = build_heartbeat(peers)
+        return (
+            replace(heartbeat, is_available=False)
+            if peers.node_index < 4 and start_s < elapsed_s < end_s
+            else heartbeat
+        )
+
+    async def fetch_slowly(transfer, *arguments):
+        await asyncio.sleep(1.5)
+        return await fetch_export(transfer, *arguments)
+
+    monkeypatch.setattr(Peers, "build_heartbeat", build_during_election)
+    monkeypatch.setattr(SumTransfer, "_fetch_export", fetch_slowly)
+    _, violation, _ = run_takeover(world, "aabbc", 40)
+    assert violation is None
+    assert "sum_not_imported" not in (times := get_first_times(world)) and "sum_imported" in times
+    assert {event.fields["nodes"] for event in world.trace if event.name == "result_stored"} == {(2, 3), (4,)}
 
 
 def test_standby_imports_the_sum_if_most_verdicts_arrive_just_before_the_loss():

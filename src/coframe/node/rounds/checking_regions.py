@@ -178,9 +178,10 @@ class CheckerSelection:
         return Fitness.WORKING if is_working else Fitness.SLOW
 
     def _update_selection(self) -> None:
-        available, working = self._peers.get_available_nodes(), self._peers.get_healthy_nodes()
+        available, electing = self._peers.get_available_nodes(), self._peers.get_electing_nodes()
         if self._peers.node_index not in available:
             return  # Its view of the other nodes says nothing about them.
+        available, working = available | electing, self._peers.get_healthy_nodes() | electing
         state, health = self._view.state, self._peers.get_health_view()
         is_held = state.phase != "ended" and state.round_number == self._started_round_number
         selections = (

@@ -12,7 +12,14 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
-from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, QUIET_AFTER_S, QUIET_PAUSE_S
+from coframe.concurrency.timing import (
+    FAILOVER_S,
+    FAILURE_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    MIN_LAG_S,
+    QUIET_AFTER_S,
+    QUIET_PAUSE_S,
+)
 from coframe.node.control import ControlClient
 from coframe.node.detection.detector import FailureDetector, select_excluded_nodes
 from coframe.node.detection.heartbeats import HEARTBEAT_PATH, HEARTBEAT_TIMEOUT_S, Heartbeat, NodeProgress
@@ -65,6 +72,7 @@ class Peers:
         self._list_regions = list_regions
         self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
         self._active_at = time.monotonic()
+        self._lacked_majority_at = -math.inf
         self._activity = Notifier()
         self._overdue_at: dict[int, float] = {}  # When each node's next reply is late.
         self._unseen_rounds: dict[int, tuple[int, float]] = {}  # By peer: a round number, and a time before it opened.
@@ -142,6 +150,22 @@ class Peers:
         excluded = select_excluded_nodes(available, self.majority)
         return {index: heartbeat for index, heartbeat in available.items() if index not in excluded}
 
+    def get_electing_nodes(self) -> dict[int, Heartbeat]:
+        """Return the nodes that lack only a metadata quorum, while or just after the whole pool lacks one.
+
+        They keep their work, since nodes notice an election, and its end, at different times.
+        """
+        answering, now = self.get_answering_nodes(), time.monotonic()
+        if sum(heartbeat.is_available for heartbeat in answering.values()) < self.majority:
+            self._lacked_majority_at = now
+        if now - self._lacked_majority_at > FAILURE_TIMEOUT_S:
+            return {}
+        return {
+            index: heartbeat
+            for index, heartbeat in answering.items()
+            if not heartbeat.is_available and 1 + len(heartbeat.reachable_nodes) >= self.majority
+        }
+
     def get_impaired_nodes(self, includes_stalled: bool) -> set[int]:
         """Return the healthy nodes that cannot answer a site now, if the other healthy nodes are a majority.
 
@@ -195,8 +219,11 @@ class Peers:
         return connected
 
     async def wait_for_loss(self, node_index: int) -> NoReturn:
-        """Raise ``UnavailableError`` as soon as the node is not available, or is degraded and not needed."""
-        while node_index in self.get_healthy_nodes() or node_index in self.select_connected_nodes():
+        """Raise ``UnavailableError`` as soon as the node is lost, or is degraded and not needed."""
+        while (
+            node_index in self.get_healthy_nodes() | self.get_electing_nodes()
+            or node_index in self.select_connected_nodes()
+        ):
             await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
         raise UnavailableError(f"node {node_index} is unavailable or slow")
 
