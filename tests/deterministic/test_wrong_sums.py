@@ -9,6 +9,7 @@ from coframe.node.control import ControlClient
 from coframe.node.rounds import checking_regions
 from coframe.node.rounds.reducer import Plan
 from coframe.node.rounds.result_builder import RESULT_PATH, ResultBuilder, ResultReply
+from coframe.node.rounds.sum_prefetch import SETTLED_SUM_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import UnavailableError
@@ -152,7 +153,7 @@ def test_no_sum_leaves_its_region_and_every_node_stores_the_revision(regions):
     world, links, open_reply = create_world(0, regions, []), set(), ControlClient.open_reply
 
     def record_link(client, node_index, path, message=None):
-        if "stripe" in path:
+        if "stripe" in path or path == SETTLED_SUM_PATH:
             links.add((PROCESS.get().host, node_index))
         return open_reply(client, node_index, path, message)
 

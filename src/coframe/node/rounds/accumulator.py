@@ -134,6 +134,13 @@ class Accumulator:
     def is_idle(self) -> bool:
         return not self._running
 
+    def get_summed_sites(self) -> Set[str]:
+        return self._contributions.keys()
+
+    def get_measurements(self) -> dict[str, Measurements]:
+        """Of the deltas that the sum holds."""
+        return {site: measurements for site, (_, measurements) in self._contributions.items()}
+
     def reserve_memory(self, bytes_per_weight: int) -> AbstractAsyncContextManager[None]:
         return self.threads.memory.reserve_bytes(bytes_per_weight * self.partial_sum.parameter_count)
 
@@ -312,7 +319,7 @@ class Accumulator:
         """Run ``read`` on the sum as it is during the round. Also return the deltas that it holds."""
         async with self._lock, self._pause_additions():
             result = await self._run_in_thread(self.threads.adders, partial(read, self.partial_sum))
-            return result, {site: measurements for site, (_, measurements) in self._contributions.items()}
+            return result, self.get_measurements()
 
     async def export_share(
         self, share: Sequence[Submission], exports: Sequence[Awaitable[Bytes]], export: Callable[[list[Bytes]], T]

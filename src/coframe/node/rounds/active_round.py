@@ -34,6 +34,7 @@ from coframe.node.rounds.fills import FillSum
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.share_keeper import ShareKeeper
 from coframe.node.rounds.slot_table import SlotTable
+from coframe.node.rounds.sum_prefetch import SettledSumRequest, SumPrefetcher
 from coframe.node.rounds.sum_transfer import ChecksumRequest, ExportRequest, OfferRequest, SumTransfer
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
@@ -63,6 +64,7 @@ class ActiveRound:
     cross_check: CrossCheck
     fills: FillSum
     sum_transfer: SumTransfer
+    sum_prefetcher: SumPrefetcher
 
 
 def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
@@ -125,6 +127,11 @@ class RoundFollower:
         return build_reply(
             await (await self.wait_for_round(message.round_number)).sum_transfer.compute_checksum(message)
         )
+
+    async def handle_settled_sum(self, request: web.Request) -> web.StreamResponse:
+        message = decode_message(await request.read(), SettledSumRequest)
+        active = await self.wait_for_round(message.round_number)
+        return await active.sum_prefetcher.send_export(request, message.known_digest)
 
     async def handle_sum_offer(self, request: web.Request) -> web.Response:
         message = decode_message(await request.read(), OfferRequest)
@@ -205,6 +212,7 @@ class RoundFollower:
             active.cross_check.run(),
             keeper.run(),
             active.sum_transfer.poll_checksums(lambda: active.cross_check.is_near_close),
+            active.sum_prefetcher.run(lambda: active.cross_check.is_near_close),
             active.fills.add_expected_terms(
                 active.table,
                 is_near_deadline,
@@ -254,6 +262,17 @@ class RoundFollower:
         node_index, describe_wrong_archive = self._peers.node_index, self._archive_markers.describe_wrong_archive
         fills = FillSum(context, self._blobs, roster, node_index, self.checkers, self.memory, describe_wrong_archive)
         transfer = SumTransfer(self._keys, self._control, self._peers, self.checkers, table, accumulator)
+        prefetcher = SumPrefetcher(node_index, self._control, self.checkers, table, accumulator)
         return ActiveRound(
-            record, context.config, clock, timer, table, accumulator, self.checkers, cross_check, fills, transfer
+            record,
+            context.config,
+            clock,
+            timer,
+            table,
+            accumulator,
+            self.checkers,
+            cross_check,
+            fills,
+            transfer,
+            prefetcher,
         )

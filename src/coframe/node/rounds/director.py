@@ -71,6 +71,7 @@ class ResultDirector:
         self._calls: dict[tuple[int, str, Plan], asyncio.Task[None]] = {}  # By node, path and plan.
         self._copies: dict[tuple[int, str], asyncio.Task[None]] = {}  # By node and digest.
         self._wrong_copiers: set[tuple[int, str]] = set()
+        self._has_result = False
         self._changes = Notifier()
         self.failures = Notifier()
         self.last_error: str | None = None  # Of a request for a result or a copy.
@@ -88,13 +89,15 @@ class ResultDirector:
                 if (digest := self._tally.agreed_digest) is not None and self._is_complete(digest):
                     ending = merge_endings([vote.signed for vote in self._tally.votes[digest]])
                     ending.verify(self._keys.trust_root, self._threshold)
+                    self._has_result = True
                     return ending
                 await self._changes.wait_for_change(TICK_S)
         finally:
-            for task in (*self._regions.values(), *self._calls.values()):
+            for task in (*self._regions.values(), *(() if self._has_result else self._calls.values())):
                 task.cancel()
-            for copy in self._copies.values():  # They spare the next round a download of the weights.
-                asyncio.get_running_loop().call_later(SLOW_NODE_EXPIRY_S, copy.cancel)
+            # A late result can still show a wrong node, and a copy spares the next round a download of the weights.
+            for call in (*self._calls.values(), *self._copies.values()):
+                asyncio.get_running_loop().call_later(SLOW_NODE_EXPIRY_S, call.cancel)
 
     def list_wrong_nodes(self) -> set[int]:
         return self._tally.list_wrong_nodes()
@@ -193,7 +196,8 @@ class ResultDirector:
                 raise IntegrityError(f"its plan has nodes {plan_nodes}, expected itself and nodes of region {region!r}")
         except CoframeError as error:
             self.last_error = f"node {node_index}: {error}"
-            logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
+            if not self._has_result:
+                logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
         now = time.monotonic()
         self._tally.add_vote(Vote(node_index, region, plan_nodes, reply.ending), reply.is_stored)
@@ -201,6 +205,11 @@ class ResultDirector:
         if self._tally.agreed_digest is not None and self._agreed_at > now:
             self._agreed_at = now
             self._report_wrong_copiers()
+        if self._has_result and node_index in self._tally.list_proven_wrong_nodes():
+            # After the round's end, the node finds no refused attempts for its report.
+            agreed = self._tally.votes[self._tally.agreed_digest or ""][0].signed
+            if reply.ending.get_revision() != agreed.get_revision():
+                self.report_wrong_node(node_index, "revision")
 
     def _request_copies(self) -> None:
         """Begin at the first result, so that the other nodes have the update when the sites ask for it."""

@@ -145,16 +145,36 @@ class Reducer:
             self._peers.record_lag(self._node_index)
             raise UnavailableError(f"node {self._node_index} cannot compute the round's result: {error!r}") from error
 
-    async def compute_update(self, active: ActiveRound, plan: Plan) -> tuple[bytes, list[int]]:
+    async def compute_update(self, sealed: SealedRound, plan: Plan) -> tuple[bytes, list[int]]:
         """Return the update, and the checksum of the sums of each stripe."""
+        active = sealed.active
         self._running_plans.append(plan)
         try:
             with active.accumulator.claim_sum():
+                if exports := await active.sum_prefetcher.take_exports(plan.node_indices, sealed.accepted):
+                    return await self._combine_whole_sums(sealed, plan, exports)
                 stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
         finally:
             self._running_plans.remove(plan)
         self._compare_encodings(plan, stripes)
         return join_update_stripes(plan.node_indices, stripes), [stripe.sum_checksum for stripe in stripes]
+
+    async def _combine_whole_sums(
+        self, sealed: SealedRound, plan: Plan, exports: Sequence[Bytes]
+    ) -> tuple[bytes, list[int]]:
+        """``exports`` are the sums of the plan's other nodes. The round has no fills."""
+        context, accepted, times = sealed.active.accumulator.context, sealed.accepted, StageTimes()
+        (stripe,), error_sum = context.split_stripes(1), _create_error_sum(sealed.active)
+        capped = context.list_capped_deltas(accepted)
+        payloads = await asyncio.gather(*(self._runtime.blobs.get(item.payload) for item in capped))
+
+        def encode_update(own_sum: PartialSum, _: Fills) -> tuple[Bytes, int]:
+            return context.combine_stripe(stripe, [own_sum, *exports], accepted, payloads, error_sum)
+
+        update, checksum = await times.measure_stage("encoding_s", self._read_sums(sealed, plan, encode_update))
+        logger.info("stripe_combined", round=plan.round_number, sum_bytes=0, **times.summarize())
+        reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
+        return bytes(update), [checksum]
 
     def _compare_encodings(self, plan: Plan, stripes: Sequence[UpdateStripe]) -> None:
         """Raise if two nodes encoded a stripe differently. Report a node that alone differs from two others."""
@@ -275,10 +295,7 @@ class Reducer:
             raise UnavailableError(f"node {self._node_index} has no proof that an omitted reference delta is lost")
         preceding_index = plan.node_indices[plan.node_indices.index(self._node_index) - 1]
         owner_indices = sorted({self._node_index, preceding_index}) if is_one_region else [self._node_index]
-        error_sum = None
-        if is_fault_injected(InjectedFault.WRONG_SUM):
-            error_sum = context.create_partial_sum()
-            error_sum.inject_error()
+        error_sum = _create_error_sum(active)
         reads = [start_task(self._runtime.blobs.get(item.payload)) for item in context.list_capped_deltas(accepted)]
         exchange = self._collect_stripes(active, plan, partial(self._get_sum_stripes, sealed, owner_indices))
         exports = [reply for reply in await times.measure_stage("exchange_s", exchange) if reply]
@@ -308,6 +325,14 @@ class Reducer:
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum_bytes, **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
+
+
+def _create_error_sum(active: ActiveRound) -> PartialSum | None:
+    if not is_fault_injected(InjectedFault.WRONG_SUM):
+        return None
+    error_sum = active.accumulator.context.create_partial_sum()
+    error_sum.inject_error()
+    return error_sum
 
 
 def _get_stripe(active: ActiveRound, plan: Plan, node_index: int) -> Stripe:

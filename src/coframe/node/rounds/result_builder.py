@@ -212,7 +212,7 @@ class ResultBuilder:
     ) -> Combination:
         active, accepted = sealed.active, sealed.accepted
         context = active.accumulator.context
-        update, checksums = await times.measure_stage("reduction_s", self._reducer.compute_update(active, plan))
+        update, checksums = await times.measure_stage("reduction_s", self._reducer.compute_update(sealed, plan))
         self._offer_update(plan.round_number, update)
         await active.fills.clear_sum()  # The new weights take its memory. A later plan adds the fills again.
         async with AsyncExitStack() as reservation:

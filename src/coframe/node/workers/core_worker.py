@@ -44,6 +44,7 @@ from coframe.node.rounds.result_builder import REPEAT_PATH, RESULT_PATH, ResultB
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
 from coframe.node.rounds.stalls import StallFinder
+from coframe.node.rounds.sum_prefetch import SETTLED_SUM_PATH
 from coframe.node.rounds.sum_transfer import SUM_CHECKSUM_PATH, SUM_EXPORT_PATH, SUM_OFFER_PATH
 from coframe.node.rounds.timeouts import TIMEOUTS_PATH, TimeoutRecorder
 from coframe.node.rounds.update_prefetch import UpdatePrefetcher
@@ -106,6 +107,7 @@ class CoreWorker:
         self.routes = self._reducer.get_routes() | {
             ATTESTATIONS_PATH: self._follower.handle_attestations,
             SUM_CHECKSUM_PATH: self._follower.handle_sum_checksum,
+            SETTLED_SUM_PATH: self._follower.handle_settled_sum,
             SUM_OFFER_PATH: self._follower.handle_sum_offer,
             SUM_EXPORT_PATH: self._follower.handle_sum_export,
             RESULT_PATH: self._builder.handle_result,

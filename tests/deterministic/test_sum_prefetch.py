@@ -1,0 +1,63 @@
+"""A region's nodes exchange their sums while the last site answers its audit."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from coframe.node.control import ControlClient
+from coframe.protocol.encoding import FORMAT_VERSION
+from tests.deterministic.loop import PROCESS
+from tests.deterministic.scenario import Behavior, Scenario
+from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
+from tests.deterministic.test_returning_publication import get_publication_s
+from tests.deterministic.test_wrong_sums import create_world, list_named_nodes
+from tests.deterministic.world import World
+
+REGIONS = "aabbc"
+SITE_COUNT = 8
+STRIPE_DELAY_S = 0.8  # Below the time after which the third region is asked.
+
+
+def run_with_slow_stripes(monkeypatch, world: World, behavior: Behavior = Behavior.HONEST) -> set[int]:
+    """Return the nodes that requested a stripe. Each answer takes a second."""
+    requesters, open_reply = set(), ControlClient.open_reply
+    world.answer_upload_s = 1.0
+
+    @asynccontextmanager
+    async def open_slow_reply(client, node_index, path, message=None):
+        if "stripe" in path:
+            requesters.add(PROCESS.get().host)
+            await asyncio.sleep(STRIPE_DELAY_S)
+        async with open_reply(client, node_index, path, message) as response:
+            yield response
+
+    monkeypatch.setattr(ControlClient, "open_reply", open_slow_reply)
+    behaviors = (*[Behavior.HONEST] * (SITE_COUNT - 2), behavior, behavior)
+    scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, POLICY, behaviors, (), regions=(*REGIONS,))
+    report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
+    assert violation is None
+    assert report.revision is not None
+    return requesters
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_stripe_is_exchanged_after_the_seal(monkeypatch, seed):
+    world = World(seed, len(REGIONS))
+    assert run_with_slow_stripes(monkeypatch, world) == set()
+    assert get_publication_s(world) < STRIPE_DELAY_S
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sum_with_a_delta_that_then_fails_its_audit_is_not_used(monkeypatch, seed):
+    world = World(seed, len(REGIONS))
+    run_with_slow_stripes(monkeypatch, world, Behavior.FORGER)
+    assert any(event.name == "delta_removed" for event in world.trace)
+    assert not any(event.name == "result_failed" for event in world.trace)
+
+
+@pytest.mark.parametrize("wrong_index", range(4))
+def test_only_the_wrong_node_is_named(monkeypatch, wrong_index):
+    world = create_world(0, REGIONS, [wrong_index])
+    run_with_slow_stripes(monkeypatch, world)
+    assert list_named_nodes(world) == [wrong_index]
