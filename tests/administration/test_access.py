@@ -36,6 +36,7 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/revisions"): MEMBERS,
     ("GET", "/v1/results"): MEMBERS,
     ("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}"): SITE | STATUS_READERS,
+    ("GET", "/v1/reversed-updates/{round_number}/{digest}/{size}"): SITE,
     ("GET", "/v1/rounds/{round_number}/outcome"): MEMBERS,
     ("GET", "/v1/rounds/{round_number}/roster-entry"): MEMBERS,
     ("GET", "/v1/rounds/{round_number}/proof"): SITE,
@@ -130,7 +131,7 @@ def test_table_lists_every_signed_endpoint() -> None:
 @pytest.mark.parametrize(("method", "path"), SIGNED_ENDPOINTS)
 def test_signed_endpoint(pool: BlockingPool, keys: dict[str, SigningKey], method: str, path: str) -> None:
     config = pool.call_api(lambda client: client.get_settings()).config
-    round_number = 0 if "blobs" in path else 9 if "abort" in path else 1
+    round_number = 0 if "{digest}/" in path else 9 if "abort" in path else 1
     target = path.format(
         round_number=round_number, number=0, exchange_index=0, kind=config.kind, digest=config.digest, size=config.size
     )
@@ -190,7 +191,7 @@ def test_open_round_does_not_reveal_its_secret(pool: BlockingPool, keys: dict[st
     token = create_read_token(keys["administrator"], pool.credentials.identity.pool_id, int(time.time()) + 600)
     texts = [pool.send_request("GET", target, f"Bearer {token}")[1] for target in TOKEN_TARGETS]
     for method, path in SIGNED_ENDPOINTS:
-        if method == "GET" and "blobs" not in path:
+        if method == "GET" and "{digest}/" not in path:
             texts.append(send_signed(pool, keys["administrator"], method, path.format(round_number=1))[1])
     texts += [pool.cluster.get_log_path(index).read_text() for index in range(3)]
     digests = set(re.findall("[0-9a-f]{64}", "\n".join(texts)))

@@ -65,6 +65,7 @@ SERVING_ROUTES = {
     "GET /v1/head": MEMBERS,
     "GET /v1/revisions": MEMBERS,
     "GET /v1/results": MEMBERS,
+    "GET /v1/reversed-updates/{round_number}/{digest}/{size}": SITES,
     "GET /v1/next-round": MEMBERS,
     "GET /v1/readers": MEMBERS,
     "GET /v1/readers/history": MEMBERS,

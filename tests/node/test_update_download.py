@@ -10,7 +10,7 @@ from aiohttp.test_utils import TestServer
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node import http_buffers
-from coframe.node.api import chain_routes
+from coframe.node.api import chain_routes, update_sender
 from coframe.node.rounds.update_prefetch import UpdatePrefetcher, read_head_update
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import UnavailableError
@@ -20,7 +20,7 @@ from coframe.protocol.members import Role
 
 async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
     monkeypatch.setattr(http_buffers, "SLOW_READER_GRACE_S", 0)
-    monkeypatch.setattr(chain_routes, "MIN_UPDATE_BYTES_PER_S", 100_000_000, raising=False)
+    monkeypatch.setattr(update_sender, "MIN_BYTES_PER_S", 100_000_000)
     data = memoryview(bytes(40 << 20))
     blob, is_released = describe_blob(BlobKind.REVISION, 1, data), asyncio.Event()
     context = SimpleNamespace(
@@ -29,6 +29,7 @@ async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
         ),
         runtime=SimpleNamespace(blobs=SimpleNamespace(read_local_blob=lambda _: asyncio.sleep(0, data))),
         control=None,
+        update_sender=update_sender.UpdateSender(),
         head_update=TaskCache(1),
         ledger=SimpleNamespace(log=SimpleNamespace(state=SimpleNamespace(is_serving=True))),
     )

@@ -26,7 +26,7 @@ class Chain:
             self.updates.append(self._store_blob(update))
             self.weights.append(CODEC.apply_update(self.weights[-1], update))
         self.revisions = [self._store_blob(weights.tobytes()) for weights in self.weights]
-        self.pool = SimpleNamespace(download_blob=self._download_blob, download_file=self._download_file)
+        self.pool = SimpleNamespace(download_chunks=self._download_chunks, download_file=self._download_file)
         self.sites = []
         for name in "abc":
             (directory / name).mkdir()
@@ -40,6 +40,9 @@ class Chain:
         self.downloads.append(blob)
         await asyncio.sleep(0)
         return self._contents[blob]
+
+    async def _download_chunks(self, blob: BlobRef, write_chunk, is_update: bool) -> None:
+        write_chunk(0, await self._download_blob(blob))
 
     async def _download_file(self, blob: BlobRef, path: Path) -> None:
         path.write_bytes(await self._download_blob(blob))

@@ -60,7 +60,8 @@ class RoundReport:
         """Nodes and disks are infinitely fast. Each site trains and proves as fast as the round's fastest did."""
         workload, sites = self.run.workload, self.answered
         requests = [item for site in sites for item in site.requests if item.status == 200]
-        update_bytes = compute_quantile((item.received_bytes for item in requests if "/revision/" in item.target), 0.5)
+        update_sizes = (int(item.target.rpartition("/")[2]) for item in requests if "/revision/" in item.target)
+        update_bytes = compute_quantile(update_sizes, 0.5)
         sizes = argparse.Namespace(payload_bytes=0, answer_bytes=0, update_bytes=update_bytes, node_mbit_s=NODE_MBIT_S)
         roofline = compute_roofline(workload, self.lost_region, sizes)
         training_s, proving_s = (min(site.get_duration_s(name) for site in sites) for name in ("train", "prove"))

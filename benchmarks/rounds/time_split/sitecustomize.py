@@ -64,8 +64,9 @@ API_SPANS = {
     "read_body": ("node.api.bodies:RequestBody.read_into", None),
     "permit": ("storage.blobs.upload_scheduler:Permit.acquire", None),
     "peer_write": ("storage.blobs.replication:Replication._send_request", lambda _, item, *a: item.node_index),
-    "send_blob": ("node.api.chain_routes:_send_range", lambda _, data, __: len(data)),
-    "get_blob": ("storage.blobs.store:BlobStore.get", None),
+    "send_blob": ("node.api.update_sender:UpdateSender.send_range", lambda _, __, data, ___: len(data)),
+    "send_reversed": ("node.api.update_sender:UpdateSender.send_reversed", None),
+    "get_blob": ("node.rounds.update_prefetch:read_head_update", None),
     "record_witness": ("node.recovery.replies:ReplyRecorder.record_reply", lambda _, __, reply, ___: reply.index),
 }
 CORE_SPANS = {

@@ -132,6 +132,17 @@ class Attempt:
                 return exchange.reply
             await asyncio.sleep(REQUEUE_DELAY_S)  # The node's queue is full, which is no failure.
 
+    async def send_download(self, request: Request) -> None:
+        """A cancellation resets the connection. TLS would otherwise receive the rest of the blob while it closes."""
+        download = asyncio.create_task(self.send_request(request))
+        try:
+            await asyncio.shield(download)
+        finally:
+            if not download.done():
+                self.reset_connection()
+                download.cancel()
+                await asyncio.gather(download, return_exceptions=True)
+
     async def _send_once(self, request: Request) -> Exchange:
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
         self.tcp_socket = self._transport = None

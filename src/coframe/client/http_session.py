@@ -18,7 +18,7 @@ from yarl import URL
 from coframe.client.no_proxy import is_exempt_from_proxy
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
-from coframe.storage.congestion import MIN_LONG_SITE_PATH_S, select_congestion_control
+from coframe.storage.congestion import MIN_LONG_SITE_PATH_S, TCP_NOTSENT_LOWAT, select_congestion_control
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 CONNECTION_REFUSED = "the connection was refused"
@@ -27,7 +27,6 @@ _SSL_CONTEXT_PATTERN = re.compile(r" ssl:(?:<[^>]*>|default)")
 # aiohttp and TLS discard their buffers at a disconnect. With this limit each reads only while its buffer is empty.
 READ_BUFFER_BYTES = 1
 TCP_KEEPALIVE_INTERVAL_S = 5
-TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
 
 transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar("transport_observer")
 """Gets the transport of each request that the current task sends."""

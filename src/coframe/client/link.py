@@ -20,20 +20,20 @@ class RateLimiter:
     """A token bucket that all transfers in one direction share."""
 
     def __init__(self, mbit_s: float | None) -> None:
-        self._bytes_per_s = None if mbit_s is None else mbit_s * 1e6 / 8
+        self.bytes_per_s = None if mbit_s is None else mbit_s * 1e6 / 8
         self.is_limited = mbit_s is not None
         self._available_at = 0.0
         self.chunk_size = MAX_CHUNK_BYTES
-        if self._bytes_per_s is not None:
-            self.chunk_size = max(MIN_CHUNK_BYTES, min(MAX_CHUNK_BYTES, int(self._bytes_per_s * CHUNK_DURATION_S)))
+        if self.bytes_per_s is not None:
+            self.chunk_size = max(MIN_CHUNK_BYTES, min(MAX_CHUNK_BYTES, int(self.bytes_per_s * CHUNK_DURATION_S)))
 
     async def wait_for_bytes(self, byte_count: int) -> None:
         """Return when the link would have carried ``byte_count`` more bytes."""
-        if self._bytes_per_s is None:
+        if self.bytes_per_s is None:
             return
         now = time.monotonic()
         # The burst allowance makes up for timers that fire late, so that the mean rate reaches the limit.
-        self._available_at = max(self._available_at, now - BURST_DURATION_S) + byte_count / self._bytes_per_s
+        self._available_at = max(self._available_at, now - BURST_DURATION_S) + byte_count / self.bytes_per_s
         if self._available_at > now:
             await asyncio.sleep(self._available_at - now)
 

@@ -48,6 +48,9 @@ class NodeDistances:
             self.is_measured.set()
             self._update_tiers()
 
+    def get_round_trip_s(self, node_index: int) -> float:
+        return min(self._samples[self._node_urls[node_index]], default=math.inf)
+
     async def close(self) -> None:
         if self._pass is not None and self._pass.cancel():
             await asyncio.wait([self._pass])
@@ -70,6 +73,6 @@ class NodeDistances:
         self.tiers: Tiers = (tuple(range(len(self._node_urls))),)
         self.upload_tiers: Tiers = self.tiers
         if self.is_measured.is_set() and self._checking_nodes:
-            round_trips_s = [min(self._samples[url], default=math.inf) for url in self._node_urls]
+            round_trips_s = list(map(self.get_round_trip_s, range(len(self._node_urls))))
             # Any other node would send the delta to both checking regions, and wait for both at each step.
             self.tiers, self.upload_tiers = group_nodes(round_trips_s), group_nodes(round_trips_s, self._checking_nodes)

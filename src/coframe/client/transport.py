@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import structlog
-from blake3 import blake3
 
 from coframe.client.attempt import Attempt
 from coframe.client.chain_exchange import CHAIN_REPLY_TYPE, verify_node_signature
@@ -17,7 +16,9 @@ from coframe.client.connection import Connection, ListSigned
 from coframe.client.credentials import Credentials
 from coframe.client.request_order import REQUEST_HASH_REQUEST, send_in_order
 from coframe.client.requests import ClientOptions, Exchange, Request, UploadHook
+from coframe.client.reverse_download import BlobPrefix, ReverseDownload
 from coframe.client.uploads import Upload
+from coframe.concurrency.tasks import run_until_first
 from coframe.protocol.administration import JOIN_PATH, MAX_CHANGED_MEMBER_COUNT, ORDERED_PATHS
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
@@ -318,35 +319,37 @@ class PoolClient:
                 return await self.download_chunks(blob, write_chunk)
         return await self.download_chunks(blob, write_chunk)
 
-    async def download_chunks(self, blob: BlobRef, write_chunk: Callable[[int, bytes], None]) -> None:
+    async def download_chunks(
+        self, blob: BlobRef, write_chunk: Callable[[int, bytes], None], is_update: bool = False
+    ) -> None:
         """Pass each chunk and its offset to ``write_chunk`` once, in order, resuming on any node after a failure.
 
         The chunks are unverified until this returns. After a hash mismatch, it leaves the node and raises.
         """
-        hasher = blake3()
-        offset, started_at = 0, time.monotonic()
+        prefix, started_at = BlobPrefix(blob, write_chunk), time.monotonic()
+        suffix = ReverseDownload(self.connection, prefix)
 
         def receive_chunk(chunk: bytes) -> None:
-            nonlocal offset
-            if offset + len(chunk) > blob.size:
-                raise IntegrityError(f"the node sent more than the {blob.size} bytes of blob {blob.digest}")
-            hasher.update(chunk)
-            write_chunk(offset, chunk)
-            offset += len(chunk)
+            prefix.append_chunk(chunk)
+            suffix.check_completion()
 
         async def download_remainder(attempt: Attempt) -> None:
-            if offset < blob.size:
-                target = format_blob_target(blob)
-                request = Request("GET", target, range_start=offset, receive_chunk=receive_chunk)
+            if prefix.size < blob.size:
+                request = Request("GET", format_blob_target(blob), range_start=prefix.size, receive_chunk=receive_chunk)
                 try:
-                    await attempt.send_request(request)
+                    await attempt.send_download(request)
                 finally:
-                    attempt.has_advanced = offset > request.range_start
-            if hasher.hexdigest() != blob.digest:
-                raise IntegrityError(f"the downloaded blob has hash {hasher.hexdigest()}, expected {blob.digest}")
+                    attempt.has_advanced = prefix.size > request.range_start
+            prefix.verify_hash()
 
         try:
-            await self.connection.run_operation(download_remainder)
+            if is_update and len(self.connection.monitor.distances.tiers) > 1:
+                await run_until_first(self.connection.run_operation(download_remainder), suffix.wait_for_completion())
+                for chunk in suffix.list_missing_chunks():
+                    prefix.append_chunk(chunk)
+                prefix.verify_hash()
+            else:
+                await self.connection.run_operation(download_remainder)
         except IntegrityError:
             self.connection.leave_node(self.connection.node_index)
             raise

@@ -1,7 +1,7 @@
 """HTTP bodies: messages as JSON, and large buffers in pieces that keep the event loop responsive."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
 from aiohttp import ClientResponse, web
 
@@ -16,6 +16,10 @@ def build_reply(message: object, status: int = 200) -> web.Response:
     return web.Response(body=encode_message(message), status=status, content_type="application/json")
 
 
+def split_buffer(view: memoryview) -> Iterator[memoryview]:
+    return (view[offset : offset + WRITE_SIZE] for offset in range(0, len(view), WRITE_SIZE))
+
+
 async def send_buffer(
     request: web.Request,
     data: Bytes,
@@ -23,17 +27,29 @@ async def send_buffer(
     status: int = 200,
     min_bytes_per_s: int | None = None,
 ) -> web.StreamResponse:
-    """A reader below ``min_bytes_per_s`` is disconnected, which releases the transport's references to ``data``."""
-    view, response = memoryview(data), web.StreamResponse(status=status, headers=headers)
-    response.content_length = len(view)
+    view = memoryview(data)
+    return await send_chunks(request, split_buffer(view), len(view), headers, status, min_bytes_per_s)
+
+
+async def send_chunks(
+    request: web.Request,
+    chunks: Iterable[Bytes],
+    size: int,
+    headers: dict[str, str] | None,
+    status: int,
+    min_bytes_per_s: int | None,
+) -> web.StreamResponse:
+    """A reader below ``min_bytes_per_s`` is disconnected, which releases the transport's references to ``chunks``."""
+    response = web.StreamResponse(status=status, headers=headers)
+    response.content_length = size
     await response.prepare(request)
     started_at = asyncio.get_running_loop().time()
     try:
-        for offset in range(0, len(view), WRITE_SIZE):
-            end = offset + WRITE_SIZE
+        for count, chunk in enumerate(chunks, 1):
+            end = count * WRITE_SIZE
             deadline = started_at + SLOW_READER_GRACE_S + end / min_bytes_per_s if min_bytes_per_s else None
             async with asyncio.timeout_at(deadline):
-                await response.write(view[offset:end])
+                await response.write(chunk)
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()

@@ -14,11 +14,17 @@ MAX_WAIT_MS = 25_000  # Below the idle timeout of common proxies.
 MAX_PAGE_SIZE = 1000
 
 Phase = Literal["open", "closed", "ended"]
+REVERSED_BLOCK_SIZE = 16 << 10
 ChallengeProof = Annotated[str, Meta(pattern=r"^[0-9a-f]{160}\Z")]
 
 
 def format_blob_target(blob: BlobRef) -> str:
     return f"/v1/blobs/{blob.kind}/{blob.round_number}/{blob.digest}/{blob.size}"
+
+
+def format_reversed_target(update: BlobRef) -> str:
+    """The reply has the update's blocks of ``REVERSED_BLOCK_SIZE`` bytes, counted from its end, the last one first."""
+    return f"/v1/reversed-updates/{update.round_number}/{update.digest}/{update.size}"
 
 
 class JoinClaim(HashedMessage, frozen=True):

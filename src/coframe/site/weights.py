@@ -101,7 +101,7 @@ class WeightsFile:
             self.digest = None  # A download that fails before its first byte leaves the weights usable.
             stream.apply_bytes(data)
 
-        await pool.download_chunks(update, apply_chunk)
+        await pool.download_chunks(update, apply_chunk, is_update=True)
         if (digest := stream.get_digest()) != weights.digest:
             raise IntegrityError(f"the updated weights have hash {digest}, expected {weights.digest}")
         self.digest = digest

@@ -14,6 +14,7 @@ LOSS_BASED_ALGORITHMS = (b"cubic", b"reno")
 MAX_NAME_SIZE = 16
 MIN_LONG_NODE_PATH_S = 0.025
 MIN_LONG_SITE_PATH_S = 0.06  # Hundreds of sites share a node's link, so each needs less of it.
+TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
 _MIN_ROUND_TRIP_US = struct.Struct("=148xI")  # tcpi_min_rtt of Linux's struct tcp_info.
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
 _ACKNOWLEDGED_BYTES = struct.Struct("=120xQ")  # tcpi_bytes_acked of Linux's struct tcp_info.
@@ -77,6 +78,13 @@ def select_congestion_control(
                 limit_pacing_rate(transport)
         else:
             _replace_bbr(connection)
+
+
+def limit_unsent_bytes(transport: asyncio.BaseTransport | None, byte_count: int) -> None:
+    """Make the kernel accept further bytes only while it has fewer than ``byte_count`` that it has not sent."""
+    if transport is not None and (connection := transport.get_extra_info("socket")) is not None:
+        with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, byte_count)
 
 
 def reset_connection(transport: asyncio.Transport) -> None:

@@ -71,7 +71,8 @@ class SharedWeightsFile(WeightsFile):
         await self._adopt_weights(weights, lambda path: pool.download_file(weights, path))
 
     async def download_update(self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef) -> None:
-        content = await pool.download_blob(update)
+        content = bytearray()
+        await pool.download_chunks(update, lambda _, chunk: content.extend(chunk), is_update=True)
         await self._adopt_weights(
             weights, lambda path: asyncio.to_thread(self._apply_update, codec, content, weights, path)
         )

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from coframe.node.api.blob_access import authorize_read
-from coframe.node.api.calls import ANY_ROLE, ANY_STATE, Call, Route
+from coframe.node.api.calls import ANY_ROLE, ANY_STATE, SITE_ROLE, Call, Route
 from coframe.node.api.interim_replies import get_queue_timeout, wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
 from coframe.node.rounds.update_prefetch import read_head_update
@@ -26,7 +26,6 @@ from coframe.storage.blobs.directory import BLOCK_SIZE
 
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
 MIN_DOWNLOAD_BYTES_PER_S = 1_000_000
-MIN_UPDATE_BYTES_PER_S = 10_000  # Stalled readers would otherwise keep the buffer of every past update.
 
 
 def _get_page(call: Call) -> tuple[int, int]:
@@ -74,18 +73,34 @@ async def list_results(call: Call, _: Member) -> list[Signed[RoundResult]]:
     return await call.context.signatures.list_signed(results)
 
 
-async def get_blob(call: Call, member: Member) -> web.StreamResponse:
+def _parse_blob(call: Call, **fields: str) -> BlobRef:
     try:
-        blob = msgspec.convert(dict(call.request.match_info), BlobRef, strict=False)
+        return msgspec.convert(dict(call.request.match_info, **fields), BlobRef, strict=False)
     except msgspec.ValidationError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid blob path: {error}") from error
-    view, blobs = call.context.view, call.context.runtime.blobs
+
+
+async def _get_head_update(call: Call, update: BlobRef) -> memoryview:
+    """Every site downloads it at the same moment, so all share one buffer."""
+    read_update = partial(read_head_update, call.context.runtime.blobs, call.context.control, update)
+    return await call.context.head_update.get_result(update, read_update)
+
+
+async def get_reversed_update(call: Call, member: Member) -> web.StreamResponse:
+    blob, view = _parse_blob(call, kind=BlobKind.REVISION), call.context.view
+    if blob != view.state.head.update and blob != (await view.refresh()).head.update:
+        raise RefusalError(Reason.NOT_FOUND, f"blob {blob.digest} is not the update of the newest revision")
+    await authorize_read(call.context, member, blob)
+    return await call.context.update_sender.send_reversed(call.request, await _get_head_update(call, blob))
+
+
+async def get_blob(call: Call, member: Member) -> web.StreamResponse:
+    blob, view, blobs = _parse_blob(call), call.context.view, call.context.runtime.blobs
     await authorize_read(call.context, member, blob)
     if blob == view.state.head.update:
-        # Every site downloads this at the same moment, so all share one buffer.
-        read_update = partial(read_head_update, blobs, call.context.control, blob)
-        update = await call.context.head_update.get_result(blob, read_update)
-        return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
+        start, end, headers = _get_range(call, blob.size)
+        update = await _get_head_update(call, blob)
+        return await call.context.update_sender.send_range(call.request, update[start:end], headers)
     if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob, _is_in_use(view.state, blob)):
         return await _send_blocks(call, blob)
     async with AsyncExitStack() as stack:
@@ -145,4 +160,5 @@ ROUTES = [
     Route("GET", "/v1/revisions", ANY_ROLE, list_revisions),
     Route("GET", "/v1/results", ANY_ROLE, list_results),
     Route("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}", ANY_ROLE, get_blob, ANY_STATE),
+    Route("GET", "/v1/reversed-updates/{round_number}/{digest}/{size}", SITE_ROLE, get_reversed_update),
 ]

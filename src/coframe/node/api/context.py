@@ -10,6 +10,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.delta_reads import DeltaReads
 from coframe.node.api.signature_cache import SignatureCache
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.api.update_sender import UpdateSender
 from coframe.node.control import ControlClient
 from coframe.node.keys.member_chains import MemberChains
 from coframe.node.rate_limits import (
@@ -48,6 +49,7 @@ class ApiContext:
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
     error_report_buckets: dict[str, TokenBucket] = field(default_factory=create_error_report_buckets)
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))
+    update_sender: UpdateSender = field(default_factory=UpdateSender)
     public_blobs: set[BlobRef] = field(default_factory=set)  # Configurations, assets and the genesis weights.
     private_blobs: set[BlobRef] = field(default_factory=set)  # Stored records whose content no site may read.
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
