@@ -57,7 +57,14 @@ async def send_chunks(
 
 
 async def receive_buffer(response: ClientResponse, on_chunk: Callable[[], None] = lambda: None) -> Bytes:
-    buffer, offset = allocate_buffer(response.content_length or 0), 0
+    return await receive_into(response, allocate_buffer(response.content_length or 0), on_chunk)
+
+
+async def receive_into(
+    response: ClientResponse, buffer: memoryview, on_chunk: Callable[[], None] = lambda: None
+) -> Bytes:
+    """``buffer`` has the length of the body."""
+    offset = 0
     async for chunk, _ in response.content.iter_chunks():
         buffer[offset : offset + len(chunk)] = chunk
         offset += len(chunk)

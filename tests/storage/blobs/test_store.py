@@ -5,9 +5,9 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from coframe.storage.blobs import Redundancy, store_local_blob
+from coframe.storage.blobs import Redundancy, fetching, store_local_blob, streamed_copies
 from coframe.storage.blobs.fetching import LostPiecesError
-from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
+from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece
 from coframe.storage.blobs.messages import Ping
 from coframe.storage.blobs.peers import FAILURE_TICK_COUNT, TICK_S
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
@@ -157,6 +157,21 @@ async def test_local_path_replaces_corrupt_copy(start_cluster):
     await asyncio.sleep(0.02)  # File times have the resolution of a scheduler tick.
     flip_byte(path, 5)
     assert (await store.get_local_path(blob)).read_bytes() == data
+
+
+@pytest.mark.parametrize("has_corrupt_holder", [False, True])
+async def test_large_copy_is_streamed_to_the_disk_and_verified(start_cluster, monkeypatch, has_corrupt_holder):
+    cluster, sizes, allocate_buffer = await start_cluster(3), [], fetching.allocate_buffer
+    blob, data = create_blob(6 * STRIPE_SIZE + 12345, kind=BlobKind.REVISION)
+    for node in (0, 1):
+        await cluster.stores[node].put_local(blob.kind, blob.round_number, data)
+    for stripe_index in range(7 * has_corrupt_holder):
+        flip_byte(cluster.stores[0].directory.get_path(Piece(blob, FULL_COPY)), stripe_index * STRIPE_SIZE)
+    monkeypatch.setattr(streamed_copies, "MIN_STREAMED_SIZE", blob.size)
+    monkeypatch.setattr(fetching, "allocate_buffer", lambda size: sizes.append(size) or allocate_buffer(size))
+    assert (await cluster.stores[2].get_local_path(blob)).read_bytes() == data
+    assert has_corrupt_holder or not sizes
+    assert not list(cluster.stores[2].directory.partial_directory.glob(f"*{blob.digest}*"))
 
 
 async def test_missing_blob_is_not_found_only_if_every_node_says_so(start_cluster):

@@ -23,7 +23,7 @@ from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.control import ControlClient
 from coframe.node.detection.heartbeats import NodeProgress
-from coframe.node.http_buffers import build_reply, send_buffer
+from coframe.node.http_buffers import build_reply
 from coframe.node.keys.history_checker import require_endorsed_record
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.node.rounds.checking_regions import CheckerSelection
@@ -141,7 +141,7 @@ class RoundFollower:
     async def handle_sum_export(self, request: web.Request) -> web.StreamResponse:
         message = decode_message(await request.read(), ExportRequest)
         active = await self.wait_for_round(message.round_number)
-        return await send_buffer(request, await active.sum_transfer.export_sum(message))
+        return await active.sum_transfer.send_export(request, message)
 
     async def wait_for_round(self, round_number: int) -> ActiveRound:
         def is_active_or_ended() -> bool:

@@ -13,18 +13,20 @@ from functools import partial
 from typing import NamedTuple
 
 import structlog
+from aiohttp import web
 
-from coframe.aggregation.partial_sum import KEYED_CHECKSUM_MODULUS
+from coframe.aggregation.partial_sum import BLOCK_LENGTH, KEYED_CHECKSUM_MODULUS
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, MIN_LAG_S, TICK_S
 from coframe.node.control import ControlClient
-from coframe.node.http_buffers import receive_buffer
+from coframe.node.http_buffers import receive_into, send_buffer
 from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds.accumulator import DENSE_BYTES_PER_WEIGHT, Accumulator, ImportedSum, SumImport
 from coframe.node.rounds.checking_regions import CheckerSelection, select_evaluator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.protocol.attestations import SumChecksum
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Digest, Message, PositiveCount, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.gate_config import Measurements
@@ -36,6 +38,7 @@ from coframe.storage.crash_points import InjectedFault, is_fault_injected
 SUM_CHECKSUM_PATH = "/sum-checksum"
 SUM_OFFER_PATH = "/sum-offer"
 SUM_EXPORT_PATH = "/sum-export"
+EXPORT_SIZE_HEADER = "Coframe-Export-Size"
 MIN_IMPORTED_DELTA_COUNT = 8  # A dense sum has the size of 7 to 10 compact payloads.
 MIN_NEW_DELTA_COUNT = 2 * MIN_IMPORTED_DELTA_COUNT
 # A connection carries at most 4 MB in a round trip, Linux's default send buffer. That is 130 Mbit/s at 250 ms.
@@ -66,6 +69,11 @@ class RegionChecksum(NamedTuple):
     key: str
     deltas: dict[str, Measurements]
     checksum: int
+
+
+def _get_part(export: memoryview, part_index: int, part_count: int) -> memoryview:
+    part_size = -(-len(export) // part_count)
+    return export[part_index * part_size :][:part_size]
 
 
 class SumTransfer:
@@ -106,13 +114,13 @@ class SumTransfer:
         # The round usually ends meanwhile. Otherwise a director may have asked the standby for a result.
         await checkers.changes.wait_until(is_selected, MIN_LAG_S)
 
-    async def export_sum(self, request: ExportRequest) -> Bytes:
+    async def send_export(self, http_request: web.Request, request: ExportRequest) -> web.StreamResponse:
         """The requests for all parts share one export, which is kept for ``FAILOVER_S``."""
         key = encode_message([request.deltas, request.is_for_region])
         export = memoryview(await self._exports.get_result(key, partial(self._compute_export, request)))
         asyncio.get_running_loop().call_later(FAILOVER_S, self._exports.discard_results, key.__eq__)
-        part_size = -(-len(export) // request.part_count)
-        return export[request.part_index * part_size :][:part_size]
+        part = _get_part(export, request.part_index, request.part_count)
+        return await send_buffer(http_request, part, {EXPORT_SIZE_HEADER: str(len(export))})
 
     async def _compute_export(self, request: ExportRequest) -> Bytes:
         """This node's region holds the payloads by which ``request`` differs from its sum, and the standby does not."""
@@ -143,19 +151,22 @@ class SumTransfer:
         deltas = {item.participant: item.verdict.measurements for item in submissions if item.verdict.measurements}
         is_for_region = standby_index == self._peers.node_index
         part_count = DISTANT_PART_COUNT if is_for_region else 1
-        parts: list[Bytes] = [b""] * part_count
+        max_size = 2 * DENSE_BYTES_PER_WEIGHT * (self._accumulator.partial_sum.parameter_count + BLOCK_LENGTH)
+        buffers: list[memoryview] = []  # One, which all parts fill.
 
         async def receive_part(index: int) -> None:
             request = ExportRequest(self._table.round_number, standby_index, deltas, is_for_region, index, part_count)
             async with self._control.open_reply(source_index, SUM_EXPORT_PATH, request) as response:
-                parts[index] = await receive_buffer(response)
+                size = int(response.headers[EXPORT_SIZE_HEADER])
+                buffers[:] = buffers or [allocate_buffer(min(size, max_size))]
+                part = _get_part(buffers[0], index, part_count)
+                if (size, response.content_length) != (len(buffers[0]), len(part)):
+                    raise IntegrityError(f"part {index} is of an export of {size} bytes, expected {len(buffers[0])}")
+                await receive_into(response, part)
 
         async def receive_export() -> Bytes:
             await run_tasks(map(receive_part, range(part_count)))
-            if part_count == 1:
-                return parts[0]
-            async with self._accumulator.reserve_memory(DENSE_BYTES_PER_WEIGHT):
-                return await asyncio.to_thread(b"".join, parts)
+            return buffers[0]
 
         return await run_until_first(receive_export(), self._peers.wait_for_loss(source_index))
 

@@ -159,6 +159,15 @@ class PieceDirectory:
         path = self._get_partial_path(piece, transfer_id)
         write_range(path, piece.get_chunk_offset(stripe_index), chunk, is_direct=True)
 
+    def append_chunk(
+        self, piece: Piece, transfer_id: str, stripe_index: int, chunk: memoryview, may_use_reserve: bool
+    ) -> None:
+        """``write_chunk`` for chunks that arrive in order, with a flush after each ``STRIPES_PER_FLUSH``."""
+        self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve)
+        if (stripe_index + 1) % STRIPES_PER_FLUSH == 0:
+            with open_descriptor(self._format_partial_path(piece, transfer_id), os.O_WRONLY) as descriptor:
+                os.fdatasync(descriptor)
+
     def commit_piece(self, piece: Piece, transfer_id: str, checksums: Sequence[int]) -> None:
         partial_path = self._get_partial_path(piece, transfer_id)
         if not piece.is_full_copy:
@@ -325,10 +334,7 @@ class PieceDirectory:
                 [chunk] = encode_chunks(stripe, piece.data_shard_count, [self.node_index])
                 if not piece.is_full_copy:
                     checksums.append(piece.compute_checksum(self.node_index, stripe_index, chunk))
-                self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve)
-                if (stripe_index + 1) % STRIPES_PER_FLUSH == 0:
-                    with open_descriptor(self._format_partial_path(piece, transfer_id), os.O_WRONLY) as descriptor:
-                        os.fdatasync(descriptor)
+                self.append_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve)
             self.commit_piece(piece, transfer_id, checksums)
         finally:
             self.discard_partial_piece(piece, transfer_id)

@@ -3,10 +3,11 @@
 import asyncio
 import random
 import time
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from contextlib import suppress
 
+from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import MIN_REQUEST_LAG_S
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
@@ -93,6 +94,23 @@ async def fetch_blob(
     )
 
 
+async def fetch_stripes(peers: PeerGroup, blob: BlobRef) -> AsyncGenerator[tuple[int, memoryview], None]:
+    """Yield each stripe of another node's full copy with its index, in order and unverified."""
+    replies = await peers.query_nodes(FindPieces(blob), peers.readable_nodes, _has_enough_holders)
+    if not (holders := _list_holders(replies)[piece := Piece(blob, FULL_COPY)]):
+        raise MissingPiecesError(f"no node that answered has a full copy of the {blob.kind} blob {blob.digest}")
+    download = _Download(peers, piece, holders, set(peers.readable_nodes) - replies.keys())
+    stripe_count, reads = count_stripes(blob), deque[asyncio.Task[dict[int, memoryview]]]()
+    try:
+        for stripe_index in range(stripe_count):
+            for index in range(stripe_index + len(reads), min(stripe_count, stripe_index + CONCURRENT_STRIPE_COUNT)):
+                reads.append(start_task(download.read_chunks(index)))
+            yield stripe_index, (await reads.popleft())[0]
+    finally:
+        for read in reads:
+            read.cancel()
+
+
 async def has_enough_pieces(peers: PeerGroup, blob: BlobRef) -> bool:
     """Return whether the nodes that answer list enough pieces. It reads none, and False proves no absence."""
     return _has_enough_holders(await peers.query_nodes(FindPieces(blob), peers.readable_nodes, _has_enough_holders))
@@ -148,7 +166,7 @@ class _Download:
             return hash_bytes(data[: blob.size])
 
         if (stripe_count := count_stripes(blob)) == 1:
-            digest = await run_compute_task(decode_and_hash, await self._read_chunks(0))
+            digest = await run_compute_task(decode_and_hash, await self.read_chunks(0))
         else:
             stripe_indices = iter(range(stripe_count))
             await run_tasks(self._read_stripes(data, stripe_indices) for _ in range(CONCURRENT_STRIPE_COUNT))
@@ -158,9 +176,9 @@ class _Download:
     async def _read_stripes(self, data: memoryview, stripe_indices: Iterator[int]) -> None:
         for stripe_index in stripe_indices:
             stripe = data[stripe_index * STRIPE_SIZE : (stripe_index + 1) * STRIPE_SIZE]
-            await run_compute_task(decode_chunks, stripe, await self._read_chunks(stripe_index))
+            await run_compute_task(decode_chunks, stripe, await self.read_chunks(stripe_index))
 
-    async def _read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
+    async def read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
         required_count, started_at = self._piece.data_shard_count, time.monotonic()
         view, chunk_size = self._peers.health.view, self._piece.get_chunk_size(stripe_index)
         limit_s = MIN_REQUEST_LAG_S + chunk_size / MIN_LINK_BYTES_PER_S

@@ -22,6 +22,7 @@ from coframe.storage.blobs.messages import ListPieces
 from coframe.storage.blobs.placement import MIN_DISTANT_ROUND_TRIP_S
 from coframe.storage.blobs.space import WriteClass
 from coframe.storage.blobs.store import BlobStore
+from coframe.storage.blobs.streamed_copies import stream_full_copy
 from coframe.storage.blobs.throttle import Throttle
 
 DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
@@ -231,8 +232,9 @@ class Repairer:
                 byte_count = piece.size + self._max_shard_size
                 await run_disk_task(self._store.directory.space.require_space, byte_count, WriteClass.RECODING)
             async with self._permits, self._memory.reserve_bytes(piece.blob.size), self._throttle.yield_to_traffic():
-                data = await self._store.read_blob(piece.blob)
-                await run_disk_task(self._store.directory.store_piece, piece, data)
+                store = self._store
+                if not (piece.is_full_copy and await stream_full_copy(store.peers, store.directory, piece.blob, True)):
+                    await run_disk_task(store.directory.store_piece, piece, await store.read_blob(piece.blob))
         except RefusalError as error:
             check.is_work_left, check.error = True, str(error)
             return False

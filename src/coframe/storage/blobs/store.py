@@ -29,6 +29,7 @@ from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.segment_exchange import SegmentExchange
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.shared_reader import SharedReader
+from coframe.storage.blobs.streamed_copies import stream_full_copy
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.unreadable_blobs import UnreadableBlobs
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
@@ -338,7 +339,8 @@ class BlobStore:
             # The core worker writes new weights after their publication. A fetch would hold all of them in memory.
             while blob.kind is BlobKind.REVISION and await run_disk_task(self.directory.is_writing, blob):
                 await asyncio.sleep(WRITE_POLL_INTERVAL_S)
-            if not await run_disk_task(self.directory.verify_piece, piece):
+            is_stored = await run_disk_task(self.directory.verify_piece, piece)
+            if not is_stored and not await stream_full_copy(self.peers, self.directory, blob, is_required):
                 data = await (self.read_blob(blob) if is_required else fetch_blob(self.peers, blob))
                 await run_disk_task(self.directory.store_piece, piece, data, is_required)
         except RefusalError:
