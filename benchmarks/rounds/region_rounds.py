@@ -34,7 +34,7 @@ ROUND_FIELDS = (
     *("round", "accepted_count", "round_s", "upload_s", "ack_p99_s", "max_receipt_gap_s", "overhead_s", "publish_s"),
     *("coordinator_cpu_s", "cross_region_bytes"),
 )
-EVENTS = ("blob_peer_slow", "blob_peer_unreachable", "node_lagging", "etcd_leader_paused", "etcd_status")
+EVENTS = ("blob_peer_slow", "blob_peer_unreachable", "node_lagging", "etcd_election_forced", "etcd_status")
 SUBMISSION_PATTERN = re.compile(r"/v1/rounds/(\d+)/(commitment|payload|answers)")
 
 

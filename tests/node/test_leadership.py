@@ -1,51 +1,42 @@
 """When a node gives up etcd's leadership."""
 
 import asyncio
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.detection.heartbeats import Heartbeat
 from coframe.node.rounds import leadership
 from coframe.node.settings import EtcdOptions
-from coframe.protocol.errors import UnavailableError
 from coframe.protocol.health import HealthView, NodeState
+from tests.node.test_catch_up import run_with_virtual_time
 
 
-@pytest.mark.parametrize(("failure_count", "expected"), [(0, 1), (1, 2), (99, leadership.MAX_STALL_ATTEMPT_COUNT)])
-async def test_failed_transfer_is_repeated_during_one_stall(tmp_path, monkeypatch, failure_count, expected):
-    attempts, has_stopped_trying = [], asyncio.Event()
+@pytest.mark.parametrize(("excluded_nodes", "expected"), [(set(), []), ({0}, [(1, 2), (1, 2)])])
+def test_only_a_slow_leader_resigns_and_it_repeats_a_failed_transfer(monkeypatch, excluded_nodes, expected):
+    """A stalled majority replaces its leader itself, so stalled nodes are no reason to resign."""
+    requests = []
 
-    async def transfer_leadership(_gateway, peer_url, _timeout_s):
-        attempts.append(peer_url)
-        if len(attempts) <= failure_count:
-            raise UnavailableError("the target did not catch up")
+    async def request_transfer(_runtime, request):
+        requests.append(request.candidates)
 
-    async def wait_for_change():
-        has_stopped_trying.set()
-        await asyncio.Event().wait()
+    async def run_rule():
+        with suppress(TimeoutError):
+            await asyncio.wait_for(leadership.resign_while_slow(None, peers), 1.5 * FAILURE_TIMEOUT_S)
 
-    monkeypatch.setattr(leadership, "_transfer_leadership", transfer_leadership)
-    for name in ("FAILURE_TIMEOUT_S", "HEARTBEAT_INTERVAL_S"):
-        monkeypatch.setattr(leadership, name, 0)
-    heartbeats = {index: Heartbeat(True, False, True, is_stalled=index > 0) for index in range(3)}
+    monkeypatch.setattr(leadership, "_request_transfer", request_transfer)
+    heartbeats = {index: Heartbeat(True, False, True, is_stalled=True) for index in {0, 1, 2} - excluded_nodes}
     peers = SimpleNamespace(
         node_index=0,
-        majority=2,
-        wait_for_change=wait_for_change,
+        wait_for_change=lambda: asyncio.sleep(1),
         get_healthy_nodes=heartbeats.copy,
-        get_answering_nodes=heartbeats.copy,
-        get_excluded_nodes=set,
+        get_excluded_nodes=excluded_nodes.copy,
         get_health_view=lambda: HealthView.build_initial(0, 3),
     )
-    nodes = [SimpleNamespace(etcd_peer_url=str(index)) for index in heartbeats]
-    settings = SimpleNamespace(nodes=nodes, etcd=EtcdOptions())
-    task = asyncio.create_task(
-        leadership.resign_while_slow(SimpleNamespace(directory=tmp_path, settings=settings), peers)
-    )
-    await asyncio.wait_for(has_stopped_trying.wait(), 30)
-    task.cancel()
-    assert len(attempts) == expected
+    run_with_virtual_time(run_rule())
+    assert requests == expected
 
 
 @pytest.mark.parametrize(

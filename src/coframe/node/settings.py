@@ -111,11 +111,13 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
     def get_api_url(self, node_index: int) -> str:
         return format_url(self.nodes[node_index].host, self.nodes[node_index].api_port, self.tls)
 
+    @property
+    def local_host(self) -> str:
+        """The address that this node binds: a NAT need not forward from a node to its own host."""
+        return LOOPBACK_HOST if self.bind_host in ("", "0.0.0.0") else self.bind_host
+
     def get_control_url(self, node_index: int) -> str:
-        """This node's URL has the address that it binds: a NAT need not forward from a node to its own host."""
-        host = self.nodes[node_index].host
-        if node_index == self.node_index:
-            host = LOOPBACK_HOST if self.bind_host in ("", "0.0.0.0") else self.bind_host
+        host = self.local_host if node_index == self.node_index else self.nodes[node_index].host
         return format_url(host, self.nodes[node_index].control_port, self.tls)
 
 

@@ -31,6 +31,7 @@ def create_supervisor(pool_path, monkeypatch, reply: MemberStatus | Exception) -
     create_pool(pool_path, build_untrained_definition(), 3)
     settings = read_settings_file(pool_path / "node-0")
     state = SupervisorState(NodeDirectory(pool_path / "node-0"), settings, Mock(), Mock())
+    monkeypatch.setattr(state, "monitor_links", asyncio.Event().wait)
     state.adopt_node_set(build_node_set(4, settings.nodes))
     monkeypatch.setattr(supervisor_state, "fetch_replies", AsyncMock(return_value=[OSError(), reply, OSError()]))
     monkeypatch.setattr(supervisor_state, "send_node_set", send_node_set := AsyncMock())

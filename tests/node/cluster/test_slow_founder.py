@@ -11,6 +11,7 @@ from coframe.node.etcd import member as member_module
 from coframe.node.etcd.founding import Founding, complete_founding
 from coframe.node.etcd.guard import Action, MemberStatus, choose_action, select_founders
 from coframe.node.etcd.member import EtcdMember
+from coframe.node.etcd.read_monitor import ReadMonitor
 from coframe.node.etcd.write_ahead_log import FIRST_SEGMENT_NAME, WAL_PATH, LogPosition, encode_segment
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import UnavailableError
@@ -132,7 +133,9 @@ async def test_the_probe_timeout_grows_with_the_election_timeout_and_the_round_t
         node_set=NodeSet.build_initial(ADDRESSES[:3]),
         member=MemberStatus("running", ""),
         round_trip_s=round_trip_s,
-        poll_nodes=AsyncMock(return_value=[None] * 3),
+        reads=ReadMonitor(),
+        record_leader=AsyncMock(),
+        has_late_leader=False,
     )
     monkeypatch.setattr(member_module, "wait_for_tick", AsyncMock(side_effect=InterruptedError))
     monkeypatch.setattr(member_module, "fetch_voter_view", AsyncMock(side_effect=UnavailableError("no leader")))

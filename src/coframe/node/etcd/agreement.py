@@ -28,8 +28,8 @@ async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: St
     async def fetch_reply(index: int) -> EvidenceReply | None:
         if index == own_index:
             return EvidenceReply(None)
-        node = state.node_set.nodes[index]
-        return await call_supervisor(node, state.ssl_context, EVIDENCE_METHOD, EvidenceReply, request, REPLAY_TIMEOUT_S)
+        url = state.get_supervisor_url(index)
+        return await call_supervisor(url, state.ssl_context, EVIDENCE_METHOD, EvidenceReply, request, REPLAY_TIMEOUT_S)
 
     tasks = {index: asyncio.create_task(fetch_reply(index)) for index, item in enumerate(statuses) if item is not None}
 

@@ -15,13 +15,16 @@ from msgspec import UNSET
 
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.guard import VoterView
+from coframe.node.etcd.link_monitor import probe_peer_port
 from coframe.node.etcd.membership import MemberChange, plan_exclusion
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, PROBE_TIMEOUT_S
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
 from coframe.node.etcd.supervisor_api import get_status_timeout_s
+from coframe.node.etcd.supervisor_calls import PROBE_METHOD, ProbeReply, ProbeRequest, call_supervisor
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.rpc import create_session
 from coframe.node.state.node_set import fetch_node_set
+from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.checksums import ChecksumStore
@@ -49,6 +52,12 @@ async def fetch_voter_view(
     return VoterView(epoch, tuple(urls)), applied_index
 
 
+async def handle_probe(state: SupervisorState, body: bytes) -> ProbeReply:
+    indices, timeout_s = decode_message(body, ProbeRequest).node_indices, get_status_timeout_s(state.round_trip_s)
+    urls = [node.etcd_peer_url for index, node in enumerate(state.node_set.nodes) if index in indices]
+    return ProbeReply("open" in await asyncio.gather(*(probe_peer_port(state.session, url, timeout_s) for url in urls)))
+
+
 class VoterExcluder:
     def __init__(self, state: SupervisorState, gateway: EtcdGateway) -> None:
         self._state = state
@@ -57,17 +66,23 @@ class VoterExcluder:
 
     async def _is_member_down(self, session: aiohttp.ClientSession, url: str, silence_timeout_s: float) -> bool:
         started_at = time.monotonic()
-        try:
-            async with (
-                asyncio.timeout(get_status_timeout_s(self._state.round_trip_s)),
-                session.get(f"{url}/version") as response,
-            ):
-                await response.read()
-        except (aiohttp.ClientError, OSError, ValueError) as error:  # A malformed host raises ValueError.
-            is_refused = isinstance(getattr(error, "os_error", None), ConnectionRefusedError)
-            return is_refused or time.monotonic() - self._silent_since.setdefault(url, started_at) >= silence_timeout_s
+        port = await probe_peer_port(session, url, get_status_timeout_s(self._state.round_trip_s))
+        if port == "silent":
+            return time.monotonic() - self._silent_since.setdefault(url, started_at) >= silence_timeout_s
         self._silent_since.pop(url, None)
-        return False
+        return port == "refused"
+
+    async def _is_reachable_for_others(self, down_urls: list[str]) -> bool:
+        """Return whether another node reaches one of those members now. It can then vote after this node's loss."""
+        state, nodes = self._state, self._state.node_set.nodes
+        request = ProbeRequest(tuple(index for index, node in enumerate(nodes) if node.etcd_peer_url in down_urls))
+        timeout_s = 2 * get_status_timeout_s(state.round_trip_s)
+        calls = [
+            call_supervisor(node.supervisor_url, state.ssl_context, PROBE_METHOD, ProbeReply, request, timeout_s)
+            for node in nodes
+            if node.etcd_peer_url not in down_urls and node != state.settings.address
+        ]
+        return any(reply and reply.is_reachable for reply in await asyncio.gather(*calls))
 
     async def _exclude_voter(self, session: aiohttp.ClientSession, silence_timeout_s: float) -> bool:
         """Return whether a node is down whose absence leaves no margin. Its voter, or another, is then removed."""
@@ -84,7 +99,13 @@ class VoterExcluder:
         if plan_exclusion(node_set, await fetch_voter_urls(self._gateway), down_urls):
             changes = MemberChanges(self._gateway, state.settings.node_index)
             async with changes.lock.hold():
-                down_urls = await list_down_urls()  # The node may have rejoined while it held the lock.
+                # The node may have rejoined while it held the lock.
+                down_urls, is_reachable = await asyncio.gather(
+                    list_down_urls(), self._is_reachable_for_others(down_urls)
+                )
+                if is_reachable:
+                    self._silent_since.clear()
+                    return False
 
                 def plan_changes(voter_urls: set[str]) -> list[MemberChange]:
                     for change in (planned := plan_exclusion(node_set, voter_urls, down_urls)):

@@ -1,7 +1,8 @@
 """Decides how a stopped etcd member may start. A node cannot tell that its own disk is old, so it never trusts it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
+from itertools import combinations
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET, UnsetType
@@ -11,11 +12,26 @@ from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.nodes import NodeSet
 
 MemberState = Literal["waiting", "joining", "running"]
+PortState = Literal["open", "refused", "silent"]
 
 
 class VoterView(Message, frozen=True):
     epoch: Count
     urls: tuple[str, ...]  # The voters' peer URLs, sorted.
+
+
+class Link(Message, frozen=True):
+    """What a supervisor's probes show of another node."""
+
+    route: tuple[Count, ...] | None  # The nodes that relay a request to its supervisor; None if it is unreachable.
+    port: PortState  # etcd's peer port, without a relay.
+    timely_ms: Count = 0  # For how long both have answered every probe without a queue, up to 30 s.
+    lacks_quorum: bool = False  # For longer than an election takes.
+
+
+class Stall(Message, frozen=True):
+    leader_index: Count
+    duration_ms: Count  # Without a successful read, under that leader.
 
 
 class MemberStatus(Message, frozen=True):
@@ -36,6 +52,8 @@ class MemberStatus(Message, frozen=True):
     node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
     pool_id: Digest | UnsetType = UNSET  # Two pools from copies of the same directories have the same certificates.
     repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
+    links: tuple[Link, ...] = ()  # By node index.
+    stall: Stall | UnsetType = UNSET
     version: Literal[1] = 1
 
     @property
@@ -57,6 +75,35 @@ class Action(StrEnum):
 class Decision(NamedTuple):
     action: Action
     reason: str
+
+
+def find_route(node_index: int, target_index: int, statuses: Statuses) -> tuple[int, ...] | None:
+    """Return the shortest sequence of relays. ``statuses`` has the replies that this node gets without one."""
+    if statuses[target_index] is not None:
+        return ()
+    routes = [
+        (index, *route)
+        for index, status in enumerate(statuses)
+        if status and len(status.links) == len(statuses) and index != node_index
+        if (route := status.links[target_index].route) is not None and node_index not in route
+    ]
+    return min(routes, key=len, default=None)
+
+
+def has_link(statuses: Statuses, source_index: int, target_index: int) -> bool:
+    """Return whether the source can connect to the target without a relay, unless it reports nothing on that."""
+    if (status := statuses[source_index]) is None or len(status.links) != len(statuses):
+        return status is not None
+    return status.links[target_index].route == () and status.links[target_index].port != "silent"
+
+
+def count_links(statuses: Statuses, first_index: int, second_index: int) -> int:
+    """Return in how many directions the two nodes connect. Raft needs one."""
+    return has_link(statuses, first_index, second_index) + has_link(statuses, second_index, first_index)
+
+
+def are_connected(statuses: Statuses, indices: Iterable[int]) -> bool:
+    return all(count_links(statuses, *pair) == 2 for pair in combinations(indices, 2))
 
 
 def _rank_log(status: MemberStatus) -> tuple[int, LogPosition]:
@@ -129,6 +176,9 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         informed_count = sum(item is not None and item.generation == node_set.generation for item in others)
         if informed_count < min(node_set.smaller_count // 2 + 1, len(others)):
             return Decision(Action.WAIT, f"only {informed_count} other nodes answer with the current node set")
+        leaders = [index for index, status in reachable.items() if status.is_leader]
+        if leaders and not any(count_links(statuses, node_index, index) for index in leaders):
+            return Decision(Action.WAIT, f"this node has no link to etcd's leader, node {leaders[0]}")
         return Decision(Action.REJOIN, "the other nodes have a quorum")
     if awaited := _list_awaited_nodes(node_set, statuses):
         return Decision(Action.WAIT, f"there is no quorum, and nodes {awaited} may have the only current log")
@@ -160,13 +210,25 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
 def select_founders(node_index: int, node_set: NodeSet, statuses: Statuses) -> tuple[str, ...]:
     """Return the run IDs with which ``node_index`` founds a cluster.
 
-    A failing minority, and any other node that does not serve, are left to rejoin later.
+    A failing minority, and any other node that does not serve, are left to rejoin later. Each founder needs a link to
+    the leader. So if a link is cut, they are a bare majority, which elects only a node that reaches all of them.
     """
     members = {*range(node_set.serving_count), node_index}
     present = {index: status for index, status in enumerate(statuses) if status and index in members}
     healthy = {index: status for index, status in present.items() if index == node_index or not status.has_failed}
-    founders = healthy if len(healthy) > len(members) // 2 else present
-    return tuple(founders[index].run_id if index in founders else "" for index in range(len(statuses)))
+    founders = list(healthy if len(healthy) > len(members) // 2 else present)
+    if node_set.is_stable and not are_connected(statuses, founders):
+
+        def rank_founders(indices: tuple[int, ...]) -> tuple[bool, int, int]:
+            return (
+                any(all(count_links(statuses, leader, index) for index in indices) for leader in indices),
+                len(healthy.keys() & indices),
+                sum(count_links(statuses, *pair) for pair in combinations(indices, 2)),
+            )
+
+        majorities = [indices for indices in combinations(present, len(members) // 2 + 1) if node_index in indices]
+        founders = list(max(majorities, key=rank_founders))
+    return tuple(present[index].run_id if index in founders else "" for index in range(len(statuses)))
 
 
 def list_founding_members(node_set: NodeSet, run_ids: Sequence[str]) -> list[int]:
@@ -174,17 +236,37 @@ def list_founding_members(node_set: NodeSet, run_ids: Sequence[str]) -> list[int
     return [index for index, run_id in enumerate(run_ids) if run_id or index < node_set.serving_count]
 
 
-def find_reason_to_stop(epoch: int, node_set: NodeSet, statuses: Statuses) -> str | None:
-    """Decide for a running member of ``epoch`` that has no quorum."""
+def _list_possible_quorums(node_set: NodeSet, statuses: Statuses) -> list[tuple[int, ...]]:
+    """Return the sets of started members that could elect one of them: by their own views, and over working links."""
+    members = {index: status for index, status in enumerate(statuses) if status and status.state != "waiting"}
+    all_urls = [node.etcd_peer_url for node in node_set.nodes]
+    views = {index: status.voters.urls if status.voters else all_urls for index, status in members.items()}
+
+    def can_vote(index: int, leader_index: int) -> bool:
+        is_voter = all_urls[index] in views[leader_index] and all_urls[leader_index] in views[index]
+        return is_voter and are_connected(statuses, (index, leader_index))
+
+    return [
+        quorum
+        for leader_index, urls in views.items()
+        for quorum in combinations([index for index in members if can_vote(index, leader_index)], len(urls) // 2 + 1)
+        if leader_index in quorum
+    ]
+
+
+def find_reason_to_stop(epoch: int, node_set: NodeSet, statuses: Statuses, is_overdue: bool = False) -> str | None:
+    """Decide for a running member of ``epoch`` that has no quorum. ``is_overdue``: for longer than elections take."""
     reachable = [status for status in statuses if status is not None]
     if any(status.has_quorum for status in reachable):
         is_superseded = any(status.has_quorum and (status.last_epoch or 0) > epoch for status in reachable)
         return f"the other nodes have replaced the cluster of epoch {epoch}" if is_superseded else None
     waiting_count = sum(status.state == "waiting" for status in reachable)
-    if (
-        waiting_count
-        and len(reachable) - waiting_count <= len(statuses) // 2
-        and not _list_awaited_nodes(node_set, statuses)
-    ):
+    if _list_awaited_nodes(node_set, statuses):
+        return None
+    quorums = _list_possible_quorums(node_set, statuses) if node_set.is_stable else None
+    if waiting_count and (len(reachable) - waiting_count <= len(statuses) // 2 or quorums == []):
         return "too few members run to form a quorum, so the nodes found a new cluster"
+    # Raft elects nobody if only one member reaches a quorum, and its log is not the longest.
+    if is_overdue and quorums and not any(are_connected(statuses, quorum) for quorum in quorums):
+        return "cut links prevent an election, so the nodes found a new cluster"
     return None

@@ -16,6 +16,7 @@ from coframe.concurrency.retries import RetryPolicy
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.node.etcd.agreement import check_agreement, fetch_evidence
+from coframe.node.etcd.append_queue import drop_duplicate_appends
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
@@ -26,12 +27,15 @@ from coframe.node.etcd.guard import (
     MemberStatus,
     Statuses,
     VoterView,
+    are_connected,
     choose_action,
     find_reason_to_stop,
+    has_link,
     has_override,
     list_founding_members,
     select_founders,
 )
+from coframe.node.etcd.leader_changes import LeaderChanger
 from coframe.node.etcd.log_padding import pad_log
 from coframe.node.etcd.log_store import EpochFile, LogContent, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.membership import plan_rejoin
@@ -46,9 +50,9 @@ from coframe.node.etcd.quorum import (
     shows_leadership,
     wait_for_quorum,
 )
+from coframe.node.etcd.read_monitor import ReadMonitor
 from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
 from coframe.node.etcd.scrubbing import Scrubber
-from coframe.node.etcd.step_down import step_down_when_blocking
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, request_verification
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
@@ -60,6 +64,7 @@ from coframe.node.state.node_set import build_node_set_records, decode_node_set,
 from coframe.node.state.record_checks import check_records
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
+from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.checksums import ChecksumStore
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -68,6 +73,7 @@ FAST_POLL_DURATION_S = 10.0
 MAX_RETRY_DELAY_S = 2 * TAKEOVER_TIMEOUT_S  # A node whose rejoins keep failing must let the lock expire.
 RESTART_POLICY = RetryPolicy(0.25, MAX_RETRY_DELAY_S, growth_factor=1.5)
 REREAD_POLICY = RetryPolicy(1.0, 15.0)  # Between two reads of a log that counts as lost.
+LINK_PROBE_TIMEOUT_S = 3.0  # The link to a node that has just started looks cut until its next probe.
 PROMOTION_TIMEOUT_S = 60.0
 MAX_SHORT_FOUNDING_COUNT = 2  # The first finds a slow minority, and the second does without it.
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
@@ -103,6 +109,7 @@ class EtcdMember:
         self._directory = state.directory
         self._settings = state.settings
         self._gateway = gateway
+        self.leader_changer = LeaderChanger(state, gateway)
         self._on_caught_up = on_caught_up
         self._trust_disk = trust_disk
         self._logs = LogStore(state.directory, state.settings)
@@ -111,6 +118,9 @@ class EtcdMember:
         self._is_damage_local = False  # That log failed its own checks, and not the comparison with other nodes' logs.
         self._scrubber: Scrubber | None = None
         self._epoch = 0
+        self._applied_voters: tuple[VoterView, int] | None = None  # Of the running member, with its Raft index.
+        self._quorum_at = 0.0
+        self._quorum_loss = asyncio.Event()
         self._observed_voters: tuple[VoterView, int] | None = None  # Of a member that stopped for a recovery.
         self._surviving_log: tuple[tuple[int, int, int], VoterView] | None = None  # Its rank, and its voters.
         self._has_failed = False
@@ -131,6 +141,7 @@ class EtcdMember:
                 self._has_failed = not isinstance(error, UnavailableError | TimeoutError)
             finally:
                 self._state.member, self._scrubber = MemberStatus("joining", ""), None
+                self._state.reads = ReadMonitor()
             await self._start_waiting()
             self._failure_count += 1
             await asyncio.sleep(RESTART_POLICY.compute_delay(self._failure_count))
@@ -256,7 +267,9 @@ class EtcdMember:
                     self._monitor_member(),
                     defragment_periodically(self._gateway, self._settings.node_index),
                     self._scrubber.run(),
-                    step_down_when_blocking(self._state, self._gateway, process),
+                    self._stop_for_recovery(),
+                    self.leader_changer.run(),
+                    drop_duplicate_appends(self._state, self._gateway),
                     excluder.run(),
                 )
             except asyncio.CancelledError:
@@ -294,8 +307,14 @@ class EtcdMember:
             return [(item.run_id, item.state, item.generation) if item else None for item in items]
 
         # Equal replies before and after an instant prove that no member ran at that instant.
-        if identify_runs(await self._state.poll_nodes()) != identify_runs(statuses):
-            raise UnavailableError("a node changed its state while this one prepared a new cluster")
+        runs, deadline = identify_runs(statuses), time.monotonic() + LINK_PROBE_TIMEOUT_S
+        while True:
+            if identify_runs(statuses := await self._state.poll_nodes()) != runs:
+                raise UnavailableError("a node changed its state while this one prepared a new cluster")
+            indices = [index for index, status in enumerate(statuses) if status]
+            if are_connected(statuses, indices) or time.monotonic() > deadline:
+                break
+            await asyncio.sleep(POLL_INTERVAL_S)
         epoch = 1 + max(status.last_epoch or 0 for status in statuses if status)
         return Founding(epoch, select_founders(self._settings.node_index, self._state.node_set, statuses), records)
 
@@ -350,7 +369,11 @@ class EtcdMember:
     async def _rejoin_cluster(self, stack: AsyncExitStack, statuses: Statuses) -> EtcdProcess:
         state, node_set, own_url = self._state, self._state.node_set, self._settings.address.etcd_peer_url
         state.member = MemberStatus("joining", state.member.run_id)
-        _, peer_index = max((item.is_leader, index) for index, item in enumerate(statuses) if item and item.has_quorum)
+        *_, peer_index = max(
+            (has_link(statuses, self._settings.node_index, index), item.is_leader, index)
+            for index, item in enumerate(statuses)
+            if item and item.has_quorum
+        )
         gateway = EtcdGateway.connect_tls(node_set.nodes[peer_index].supervisor_url, state.ssl_context)
         changes, store = MemberChanges(gateway, self._settings.node_index), ChecksumStore(EtcdStore(gateway))
         plan_changes = partial(plan_rejoin, self._settings.node_index, node_set)
@@ -393,28 +416,45 @@ class EtcdMember:
 
     async def _monitor_member(self) -> None:
         state = self._state
-        # A read waits for the fsyncs before it. If the probes of a majority time out, each leader steps down in turn.
+        # A read waits for the fsyncs before it, so the timeout follows the setting for slow disks.
         timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
-        observed = None
+        self._applied_voters, self._quorum_at = None, time.monotonic()
         while True:
+            state.reads.record_probe_start()
             status = await probe_status(self._gateway, get_read_timeout_s(state.round_trip_s, timeout_s))
             has_quorum, is_leader = status is not None, status is not None and shows_leadership(status)
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             with suppress(UnavailableError):
-                observed = await fetch_voter_view(self._gateway, self._epoch, status, observed)
+                if status is not None:
+                    await state.record_leader(self._gateway, status)
+                    state.reads.record_success(state.round_trip_s, state.has_late_leader)
+                observed = await fetch_voter_view(self._gateway, self._epoch, status, self._applied_voters)
+                self._applied_voters = observed
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]
             if has_quorum:
+                self._quorum_at = time.monotonic()
+                self._quorum_loss.clear()
                 self._on_caught_up()
                 self._failure_count, self._has_failed, self._founding_count = 0, False, 0
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
             else:
-                statuses = await state.poll_nodes()
-                if reason := find_reason_to_stop(self._epoch, state.node_set, statuses):
-                    # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
-                    self._trust_disk = has_override(state.node_set, statuses)
-                    self._observed_voters = observed
-                    raise UnavailableError(reason)
+                self._quorum_loss.set()
             await wait_for_tick(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)
+
+    async def _stop_for_recovery(self) -> NoReturn:
+        """Separate from ``_monitor_member``, whose next probe a slow node's status must not delay."""
+        state = self._state
+        self._quorum_loss.clear()
+        while True:
+            await self._quorum_loss.wait()
+            statuses = await state.poll_nodes()
+            is_overdue = time.monotonic() - self._quorum_at > MAX_STALL_S
+            if reason := find_reason_to_stop(self._epoch, state.node_set, statuses, is_overdue):
+                # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
+                self._trust_disk = has_override(state.node_set, statuses)
+                self._observed_voters = self._applied_voters
+                raise UnavailableError(reason)
+            await wait_for_tick(POLL_INTERVAL_S)

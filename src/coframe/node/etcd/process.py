@@ -4,13 +4,12 @@ import asyncio
 import os
 import re
 import shutil
-import signal
 import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Iterable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Iterable
+from contextlib import asynccontextmanager
 from functools import cache
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -179,16 +178,6 @@ class EtcdProcess:
     async def run_while_alive(self, *awaitables: Awaitable[T]) -> T:
         """Wait for the first of ``awaitables``. Raises ``EtcdExitError`` if etcd exits before that."""
         return await run_until_first(self._raise_on_exit(), *awaitables)
-
-    @contextmanager
-    def pause_execution(self) -> Iterator[None]:
-        with suppress(ProcessLookupError):
-            self._process.send_signal(signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            with suppress(ProcessLookupError):
-                self._process.send_signal(signal.SIGCONT)
 
     async def _raise_on_exit(self) -> NoReturn:
         await asyncio.shield(self._reader)

@@ -10,18 +10,23 @@ import structlog
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import TICK_S
+from coframe.node.etcd.exclusion import handle_probe
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import LogStore
 from coframe.node.etcd.member import EtcdMember, build_successor_records, read_checked_content
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
 from coframe.node.etcd.record_repair import repair_database, scrub_database
+from coframe.node.etcd.relay import build_relay_route
 from coframe.node.etcd.resizing import Resizer
 from coframe.node.etcd.supervisor_api import OwnCalls, serve_supervisor_api
 from coframe.node.etcd.supervisor_calls import (
     EVIDENCE_METHOD,
+    PROBE_METHOD,
+    TRANSFER_METHOD,
     VERIFY_METHOD,
     EvidenceReply,
     EvidenceRequest,
+    TransferRequest,
     VerifyReply,
 )
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
@@ -71,6 +76,7 @@ class MetadataReplica:
                 self._run_backends(gateway),
                 self._state.announce_node_set(),
                 self._state.monitor_node_generations(),
+                self._state.monitor_links(),
             )
 
     def _require_member(self) -> EtcdMember:
@@ -84,11 +90,16 @@ class MetadataReplica:
     async def _handle_evidence(self, body: bytes) -> EvidenceReply:
         return await self._require_member().build_evidence(msgspec.json.decode(body, type=EvidenceRequest))
 
+    async def _handle_transfer(self, body: bytes) -> None:
+        await self._require_member().leader_changer.handle_transfer(msgspec.json.decode(body, type=TransferRequest))
+
     async def _serve_supervisors(self, gateway: EtcdGateway) -> None:
         state = self._state
         own_calls: OwnCalls = {
             VERIFY_METHOD: self._handle_verify,
             EVIDENCE_METHOD: self._handle_evidence,
+            TRANSFER_METHOD: self._handle_transfer,
+            PROBE_METHOD: partial(handle_probe, state),
         }
 
         def has_peers() -> bool:
@@ -103,6 +114,7 @@ class MetadataReplica:
                     state.build_status,
                     state.adopt_announced_node_set,
                     own_calls,
+                    build_relay_route(state.session, lambda: state.node_set),
                 ):
                     await asyncio.Event().wait()
             except OSError:

@@ -47,6 +47,7 @@ def serve_supervisor_api(
     get_status: Callable[[], MemberStatus],
     adopt_node_set: Callable[[NodeSet, str | None], object],
     own_calls: OwnCalls,
+    *further_routes: web.RouteDef,
 ) -> AbstractAsyncContextManager[None]:
     """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
 
@@ -69,6 +70,7 @@ def serve_supervisor_api(
         web.get(STATUS_PATH, handle_status),
         web.put(NODE_SET_PATH, handle_node_set),
         web.post(CALL_PATH_PREFIX + "{method:.+}", forward_call),
+        *further_routes,
     ]
     port, ssl_context = settings.address.supervisor_port, directory.create_node_server_context()
     return serve_routes(routes, settings.bind_host, port, ssl_context)
@@ -78,29 +80,34 @@ def get_status_timeout_s(round_trip_s: float) -> float:
     return STATUS_TIMEOUT_S + CONNECTION_ROUND_TRIP_COUNT * round_trip_s
 
 
+async def fetch_status(
+    session: aiohttp.ClientSession, index: int, url: str, estimator: RoundTripEstimator
+) -> MemberStatus | Exception:
+    sent_at, timeout_s = time.monotonic(), get_status_timeout_s(MAX_ROUND_TRIP_S)
+    try:
+        async with asyncio.timeout(timeout_s), send_supervisor_request(session, url, "GET", STATUS_PATH) as response:
+            status = decode_message(await response.read(), MemberStatus)
+            estimator.record_sample(time.monotonic() - sent_at, sent_at)
+            actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
+            return status if actual_index == str(index) else OtherNodeError(actual_index, index, status)
+    except REQUEST_ERRORS as error:
+        return error
+
+
 async def fetch_replies(
-    session: aiohttp.ClientSession, nodes: Sequence[NodeAddress], round_trips: RoundTrips | None = None
+    session: aiohttp.ClientSession,
+    nodes: Sequence[NodeAddress],
+    round_trips: RoundTrips | None = None,
+    relay_urls: Mapping[int, str] | None = None,
 ) -> list[MemberStatus | Exception]:
     """Return every node's status, or the error if it does not reply in time. Each reply updates ``round_trips``."""
     estimators = defaultdict(RoundTripEstimator) if round_trips is None else round_trips
 
-    async def fetch_status(index: int, node: NodeAddress) -> MemberStatus | Exception:
-        sent_at, timeout_s = time.monotonic(), get_status_timeout_s(MAX_ROUND_TRIP_S)
-        try:
-            async with (
-                asyncio.timeout(timeout_s),
-                send_supervisor_request(session, node, "GET", STATUS_PATH) as response,
-            ):
-                status = decode_message(await response.read(), MemberStatus)
-                estimators[node].record_sample(time.monotonic() - sent_at, sent_at)
-                actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
-                return status if actual_index == str(index) else OtherNodeError(actual_index, index, status)
-        except REQUEST_ERRORS as error:
-            return error
-
     async def fetch_reply(index: int, node: NodeAddress) -> MemberStatus | Exception:
+        if relay_urls and index in relay_urls:
+            return await fetch_status(session, index, relay_urls[index], RoundTripEstimator())
         # A late request continues. On a link of unknown length, its connection lets the next one succeed.
-        request = start_task(fetch_status(index, node))
+        request = start_task(fetch_status(session, index, node.supervisor_url, estimators[node]))
         await asyncio.wait([request], timeout=get_status_timeout_s(estimators[node].round_trip_ms / 1000))
         return request.result() if request.done() else TimeoutError()
 
@@ -113,7 +120,8 @@ async def send_node_set(
     """Try once, and ignore any failure."""
     path, timeout_s = f"{NODE_SET_PATH}?pool={pool_id or ''}", get_status_timeout_s(round_trip_s)
     with suppress(*REQUEST_ERRORS):
-        async with asyncio.timeout(timeout_s), send_supervisor_request(session, node, "PUT", path, node_set):
+        url = node.supervisor_url
+        async with asyncio.timeout(timeout_s), send_supervisor_request(session, url, "PUT", path, node_set):
             pass
 
 

@@ -23,6 +23,8 @@ from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, EtcdGateway
 CALL_PATH_PREFIX = "/v3/"
 VERIFY_METHOD = "supervisor/verify"
 EVIDENCE_METHOD = "supervisor/evidence"
+TRANSFER_METHOD = "supervisor/transfer"
+PROBE_METHOD = "supervisor/probe"
 VERIFY_TIMEOUT_S = 60.0
 REPLICA_READ_TIMEOUT_S = 2.0
 # A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
@@ -51,14 +53,27 @@ class EvidenceReply(msgspec.Struct, frozen=True):
     summary: LogSummary | None  # None unless the node has an intact log of the requested epoch and position.
 
 
+class ProbeRequest(msgspec.Struct, frozen=True):
+    node_indices: tuple[int, ...]
+
+
+class ProbeReply(msgspec.Struct, frozen=True):
+    is_reachable: bool  # The etcd member of one of those nodes has answered.
+
+
+class TransferRequest(msgspec.Struct, frozen=True):
+    candidates: tuple[int, ...]  # For etcd's leadership, the preferred one first.
+    is_slow: bool  # Otherwise the leader is only remote.
+
+
 def send_supervisor_request(
-    session: aiohttp.ClientSession, node: NodeAddress, method: str, path: str, message: object = None
+    session: aiohttp.ClientSession, url: str, method: str, path: str, message: object = None
 ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
-    return send_request(session, Endpoint(node.supervisor_url, node.supervisor_url), path, message, method)
+    return send_request(session, Endpoint(url, url), path, message, method)
 
 
 async def call_supervisor(
-    node: NodeAddress,
+    url: str,
     ssl_context: ssl.SSLContext,
     method: str,
     reply_type: type[T],
@@ -70,7 +85,7 @@ async def call_supervisor(
         async with (
             create_session(ssl_context) as session,
             asyncio.timeout(timeout_s),
-            send_supervisor_request(session, node, "POST", CALL_PATH_PREFIX + method, request) as response,
+            send_supervisor_request(session, url, "POST", CALL_PATH_PREFIX + method, request) as response,
         ):
             return decode_message(await response.read(), reply_type)
     return None
@@ -78,7 +93,9 @@ async def call_supervisor(
 
 async def request_verification(node: NodeAddress, ssl_context: ssl.SSLContext) -> bool:
     """Have ``node`` verify every checksum in its database. Return False if it has found damage."""
-    reply = await call_supervisor(node, ssl_context, VERIFY_METHOD, VerifyReply, timeout_s=VERIFY_TIMEOUT_S)
+    reply = await call_supervisor(
+        node.supervisor_url, ssl_context, VERIFY_METHOD, VerifyReply, timeout_s=VERIFY_TIMEOUT_S
+    )
     return reply is None or reply.is_intact
 
 

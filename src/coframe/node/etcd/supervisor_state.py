@@ -4,17 +4,23 @@ import asyncio
 import secrets
 import ssl
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import partial
 
 import aiohttp
 import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.concurrency.tasks import Notifier
+from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.certificates import append_advice, describe_invalid_certificate
 from coframe.node.detection.round_trips import MIN_SAMPLE_COUNT, RoundTripEstimator
-from coframe.node.etcd.guard import MemberStatus, Statuses
+from coframe.node.etcd.guard import Link, MemberStatus, Statuses
+from coframe.node.etcd.leader_rules import is_leader_late
+from coframe.node.etcd.link_monitor import LinkMonitor
+from coframe.node.etcd.quorum import PROBE_TIMEOUT_S
+from coframe.node.etcd.read_monitor import ReadMonitor
+from coframe.node.etcd.relay import build_relay_url
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_api import OtherNodeError, RoundTrips, fetch_replies, send_node_set
 from coframe.node.keys.key_files import read_trust_chain
@@ -23,6 +29,7 @@ from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_n
 from coframe.protocol.nodes import NodeAddress, NodeSet
 from coframe.storage.blobs.status import is_fresh, read_recoding_status
 from coframe.storage.crash_points import reach_crash_point
+from coframe.storage.metadata.gateway import EtcdGateway, Reply
 
 ANNOUNCEMENT_INTERVAL_S = 1.0
 GENERATION_POLL_INTERVAL_S = 5.0
@@ -52,7 +59,9 @@ class SupervisorState:
         self.start_id = secrets.token_hex(16)
         self.applied_index = 0  # Of the running member's Raft log, at its last probe.
         self._round_trips: RoundTrips = defaultdict(RoundTripEstimator)
-        self._session = session
+        self.session = session
+        self.reads = ReadMonitor()  # Of the running member.
+        self._links = LinkMonitor(session, self._round_trips, lambda status: self.is_other_pool(status.pool_id))
         self._pool_id: str | None = None
         self._foreign_indices: list[int] = []
         self._peer_certificate_problem: str | None = None
@@ -67,7 +76,7 @@ class SupervisorState:
         nodes = [node for node, status in zip(self.node_set.nodes, statuses, strict=False) if status]
         for _ in range(MIN_SAMPLE_COUNT - 1):
             nodes = [node for node in nodes if not self._round_trips[node].is_measured]
-            await fetch_replies(self._session, nodes, self._round_trips)
+            await fetch_replies(self.session, nodes, self._round_trips)
 
     def get_pool_id(self) -> str | None:
         """Return None until the node has a trust chain. It then joins whichever pool the other nodes serve."""
@@ -101,10 +110,63 @@ class SupervisorState:
         return True
 
     def build_status(self) -> MemberStatus:
-        status = replace(self.member, pool_id=self.get_pool_id() or UNSET)
+        stall = self.reads.build_stall(self.round_trip_s)
+        status = replace(self.member, pool_id=self.get_pool_id() or UNSET, links=self._list_links(), stall=stall)
         if self.node_set.generation == 0:
             return status
         return replace(status, node_set=self.node_set, repaired_generation=self._read_repaired_generation())
+
+    def _has_peers(self) -> bool:
+        return len(self.node_set.nodes) > 1 and is_listed(self.settings, self.node_set.nodes)
+
+    @property
+    def is_read_overdue(self) -> bool:
+        return self.reads.is_overdue(self.round_trip_s)
+
+    @property
+    def has_late_leader(self) -> bool:
+        return self._is_late(self.reads.leader_index)
+
+    def _list_links(self) -> tuple[Link, ...]:
+        return self._links.list_links(self.node_set.nodes, self.settings.node_index) if self._has_peers() else ()
+
+    def _build_relay_urls(self) -> dict[int, str]:
+        links = enumerate(self._list_links())
+        return {index: build_relay_url(self.node_set, link.route, index) for index, link in links if link.route}
+
+    def get_supervisor_url(self, node_index: int) -> str:
+        return self._build_relay_urls().get(node_index) or self.node_set.nodes[node_index].supervisor_url
+
+    def _is_late(self, node_index: int | None) -> bool:
+        return is_leader_late(self.settings.node_index, node_index, self.list_statuses())
+
+    async def record_leader(self, gateway: EtcdGateway, status: Reply) -> None:
+        """``status`` is the own member's reply to ``maintenance/status``."""
+        if "leader" in status and (leadership := (status["leader"], status["raftTerm"])) != self.reads.leadership:
+            members = (await gateway.call_once("cluster/member/list", {}, PROBE_TIMEOUT_S))["members"]
+            urls = [member["peerURLs"][0] for member in members if member["ID"] == status["leader"]]
+            index = next((index for index, node in enumerate(self.node_set.nodes) if node.etcd_peer_url in urls), None)
+            self.reads.record_leader(leadership, index, self._is_late(index))
+
+    def list_statuses(self) -> list[MemberStatus | None]:
+        """Return the own status, and the other nodes' replies to their last probe. It reads no file."""
+        own = replace(self.member, links=self._list_links(), stall=self.reads.build_stall(self.round_trip_s))
+        statuses = enumerate(self._links.list_statuses(self.node_set.nodes))
+        return [own if index == self.settings.node_index else status for index, status in statuses]
+
+    async def monitor_links(self) -> None:
+        def has_changed(nodes: Sequence[NodeAddress]) -> bool:
+            return self.node_set.nodes != nodes
+
+        def is_idle() -> bool:
+            return self.member.has_quorum and not self.is_read_overdue
+
+        while True:
+            await self.changes.wait_until(self._has_peers)
+            await run_until_first(
+                self._links.run(nodes := self.node_set.nodes, self.settings.node_index, is_idle),
+                self.changes.wait_until(partial(has_changed, nodes)),
+            )
 
     def _read_repaired_generation(self) -> int | UnsetType:
         """Maintenance renews its report every second, for as long as it holds."""
@@ -116,11 +178,13 @@ class SupervisorState:
             return UNSET
         return recoding.generation
 
-    async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
+    async def fetch_statuses(
+        self, nodes: Sequence[NodeAddress], relay_urls: Mapping[int, str] | None = None
+    ) -> list[MemberStatus | None]:
         """Return the statuses of ``nodes``, and adopt the newest node set among them."""
         statuses: list[MemberStatus | None] = []
-        replies, self._peer_certificate_problem = await fetch_replies(self._session, nodes, self._round_trips), None
-        self._foreign_indices = []
+        replies = await fetch_replies(self.session, nodes, self._round_trips, relay_urls)
+        self._foreign_indices, self._peer_certificate_problem = [], None
         for index, reply in enumerate(replies):
             status = reply.status if isinstance(reply, OtherNodeError) else reply
             if isinstance(status, MemberStatus) and self.is_other_pool(status.pool_id):
@@ -145,10 +209,13 @@ class SupervisorState:
         return statuses
 
     async def poll_nodes(self) -> list[MemberStatus | None]:
-        """Return the statuses of the nodes that ``node_set`` has when the call returns."""
+        """Return the statuses of the nodes that ``node_set`` has when the call returns.
+
+        Without a quorum, that includes the nodes that only other nodes reach.
+        """
         while True:
             nodes = self.node_set.nodes
-            statuses = await self.fetch_statuses(nodes)
+            statuses = await self.fetch_statuses(nodes, None if self.member.has_quorum else self._build_relay_urls())
             if nodes == self.node_set.nodes:
                 return statuses
 
@@ -157,7 +224,7 @@ class SupervisorState:
         while True:
             await self.changes.wait_until(lambda: self.node_set.generation and self.settings.node_index)
             await send_node_set(
-                self._session, self.node_set.nodes[0], self.node_set, self.get_pool_id(), self.round_trip_s
+                self.session, self.node_set.nodes[0], self.node_set, self.get_pool_id(), self.round_trip_s
             )
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
 
@@ -167,14 +234,14 @@ class SupervisorState:
         A node that starts from a snapshot may know no current address, so its own polls would never return it.
         """
         node_set = self.node_set
-        if len(node_set.nodes) == 1 or not is_listed(self.settings, node_set.nodes):
+        if not self._has_peers():
             return
         # Not ``fetch_statuses``: a node with a quorum must adopt no node set from these replies.
         for node, reply in zip(
-            node_set.nodes, await fetch_replies(self._session, node_set.nodes, self._round_trips), strict=True
+            node_set.nodes, await fetch_replies(self.session, node_set.nodes, self._round_trips), strict=True
         ):
             if isinstance(reply, MemberStatus) and not reply.has_quorum and reply.generation < node_set.generation:
-                await send_node_set(self._session, node, node_set, self.get_pool_id(), self.round_trip_s)
+                await send_node_set(self.session, node, node_set, self.get_pool_id(), self.round_trip_s)
 
     async def monitor_node_generations(self) -> None:
         """Separate from ``announce_node_set``, which a node that times out must not delay."""

@@ -32,7 +32,8 @@ MAX_PENDING_ATTEMPT_COUNT = 4
 MAX_CONNECTION_COUNT = 256
 
 # A member without a leader then fails requests at once and ends its watch streams.
-_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+_LEADER_HEADER = "Grpc-Metadata-hasleader"
+_HEADERS = {"Content-Type": "application/json", _LEADER_HEADER: "true"}
 _TRANSPORT_ERRORS = (aiohttp.ClientError, OSError)
 
 Reply = dict[str, Any]
@@ -139,13 +140,31 @@ class EtcdGateway:
             for attempt in attempts:
                 _abandon_attempt(attempt)
 
+    async def _fetch_page(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        """Unlike a call, it succeeds on a member that knows no leader."""
+        headers = {_LEADER_HEADER: "false"}
+        try:
+            async with (
+                asyncio.timeout(OPERATION_TIMEOUT_S),
+                self._session.request(method, self.url + path, data=body, headers=headers) as response,
+            ):
+                content = await response.read()
+        except _TRANSPORT_ERRORS as error:
+            raise UnavailableError(f"etcd did not answer {path}: {error!r}") from error
+        check_status(path, response.status, content)
+        return content
+
     async def fetch_metrics(self) -> str:
         """Return the member's metrics in the Prometheus text format."""
-        try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_S), self._session.get(f"{self.url}/metrics") as response:
-                return await response.text()
-        except _TRANSPORT_ERRORS as error:
-            raise UnavailableError(f"etcd did not send its metrics: {error!r}") from error
+        return (await self._fetch_page("GET", "/metrics")).decode()
+
+    async def fetch_member_status(self) -> Reply:
+        """Return the reply to ``maintenance/status``. Its ``raftTerm`` is that of the last applied entry."""
+        return msgspec.json.decode(await self._fetch_page("POST", "/v3/maintenance/status", b"{}"), type=Reply)
+
+    async def fetch_raft_state(self) -> Reply:
+        """Return ``term``, ``raftState``, ``commit``, ``applied``, and in hexadecimal ``lead`` and ``vote``."""
+        return dict(msgspec.json.decode(await self._fetch_page("GET", "/debug/vars"))["raft.status"])
 
     async def stream(self, method: str, request: Mapping[str, Any]) -> AsyncGenerator[Reply, None]:
         """Yield the results of a streaming call. Raises ``UnavailableError`` when the stream ends."""
