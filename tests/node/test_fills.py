@@ -121,6 +121,22 @@ async def test_fills_that_were_added_early_or_guessed_wrongly_give_the_replayed_
     assert region.payload_reads.qsize() <= 1
 
 
+async def test_reference_of_a_site_that_the_gates_have_damped_is_read_once_and_before_its_verdict(federation):
+    region = Region(federation, (0,))
+    weights = {**dict.fromkeys(region.sites, FULL_WEIGHT), region.sites[0]: FULL_WEIGHT // 4}
+    slots = [build_decided_slot(site, weight) for site, weight in weights.items()]
+    region.table.adopt_slots(replace(slot, verdict=None) for slot in slots)
+    measurements = {slot.participant: slot.verdict.measurements for slot in slots}
+    task = asyncio.create_task(region.nodes[0].prefetch_references(region.table, lambda: measurements))
+    async with asyncio.timeout(10):
+        blob = await region.payload_reads.get()
+    region.decide_slots(weights)
+    await region.check_sealed_fills()
+    task.cancel()
+    assert blob == region.context.record.get_history().shares.sites[region.sites[0]].payload
+    assert region.payload_reads.empty()
+
+
 @pytest.mark.parametrize("node_indices", [(0,), (0, 1), (0, 2, 4)])
 async def test_fills_of_a_pool_of_one_region_give_the_replayed_sum_after_a_wrong_guess(federation, node_indices):
     region = Region(federation, node_indices, region_count=1)

@@ -213,6 +213,7 @@ class RoundFollower:
             keeper.run(),
             active.sum_transfer.poll_checksums(lambda: active.cross_check.is_near_close),
             active.sum_prefetcher.run(lambda: active.cross_check.is_near_close),
+            active.fills.prefetch_references(active.table, active.accumulator.get_measurements),
             active.fills.add_expected_terms(
                 active.table,
                 is_near_deadline,

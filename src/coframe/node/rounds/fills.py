@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple
@@ -14,17 +14,18 @@ from coframe.aggregation.partial_sum import CHECKSUM_MODULUS, PartialSum
 from coframe.aggregation.shares import FillTerm
 from coframe.concurrency.memory_budget import MemoryBudget
 from coframe.concurrency.resources import count_available_cores
-from coframe.concurrency.tasks import Notifier, map_concurrently
+from coframe.concurrency.tasks import Notifier, map_concurrently, start_task
 from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
-from coframe.node.rounds.accumulator import ADDITION_BYTES_PER_WEIGHT, limit_addition_count
+from coframe.node.rounds.accumulator import ADDITION_BYTES_PER_WEIGHT, PREFETCH_BYTES, limit_addition_count
 from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import list_submissions
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.gate_config import Measurements
 from coframe.protocol.members import Roster
-from coframe.protocol.rounds import Submission, select_accepted
+from coframe.protocol.rounds import Submission, Verdict, select_accepted
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.presence import find_blob
 
@@ -76,6 +77,8 @@ class FillSum:
         self._is_sealed = False
         self.has_unreadable_blob = False  # In any call of ``find_lost_sites``.
         self._timeout_counts: Counter[BlobRef] = Counter()
+        self._prefetches: dict[BlobRef, asyncio.Task[Bytes | None]] = {}
+        self._requested_blobs: set[BlobRef] = set()
 
     def list_omitted_sites(self, lost_sites: Collection[str]) -> list[str]:
         """Return the sites whose reference deltas the round omits."""
@@ -112,6 +115,45 @@ class FillSum:
             if len(table.pending) > MAX_CONCURRENCY:  # Each pass reads all slots, so the verdicts of a burst share one.
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         await asyncio.Event().wait()
+
+    async def prefetch_references(
+        self, table: SlotTable, get_measurements: Callable[[], Mapping[str, Measurements]]
+    ) -> None:
+        """Read a site's reference delta as soon as the gates have lowered its weight, long before its term is known.
+
+        A standby that takes over has none of these blobs, and would fetch them from another region after the seal.
+        """
+        try:
+            while self._shares and not self._is_sealed:
+                node_indices = self._checkers.regions.get(self._checkers.get_region(self._node_index), ())
+                if table.pending and self._node_index in node_indices and (measured := get_measurements()):
+                    summed = [
+                        Submission(table.slots[site].commitment, (), Verdict(None, item), 0)
+                        for site, item in measured.items()
+                    ]
+                    others = self._shares.sites.keys() - measured.keys()
+                    for term in self._list_terms(summed, others, node_indices, MAX_INTEGER):
+                        self._start_prefetch(term.blob)
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await asyncio.Event().wait()
+        finally:
+            for task in self._prefetches.values():
+                task.cancel()
+            self._prefetches.clear()
+
+    def _start_prefetch(self, blob: BlobRef) -> None:
+        has_room = blob.size + sum(item.size for item in self._prefetches) <= PREFETCH_BYTES
+        if blob.kind is BlobKind.SUBMISSION and blob not in self._requested_blobs and has_room:
+            self._requested_blobs.add(blob)
+            self._prefetches[blob] = start_task(find_blob(self._blobs, blob))
+
+    async def _read_blob(self, blob: BlobRef) -> Bytes | None:
+        self._requested_blobs.add(blob)
+        if (prefetch := self._prefetches.pop(blob, None)) is not None:
+            with suppress(CoframeError, OSError):
+                if (content := await prefetch) is not None:
+                    return content
+        return await find_blob(self._blobs, blob)
 
     @asynccontextmanager
     async def hold_fills(
@@ -190,7 +232,7 @@ class FillSum:
             async with asyncio.timeout(
                 (FAILOVER_S + blob.size / MIN_READ_BYTES_PER_S) * 2 ** self._timeout_counts[blob]
             ):
-                content = await find_blob(self._blobs, blob)
+                content = await self._read_blob(blob)
                 if content is None and (conflict := await self._describe_wrong_archive()):
                     raise UnavailableError(f"no node has it, but another archive may: {conflict}")
                 return content
