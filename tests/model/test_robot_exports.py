@@ -231,7 +231,7 @@ def test_torch_module_equals_the_python_api_and_has_gradients(tmp_path):
 
 @pytest.mark.slow
 def test_torch_module_refuses_the_arguments_that_the_python_api_refuses(tmp_path):
-    pytest.importorskip("torch")
+    torch = pytest.importorskip("torch")
     from coframe.model.torch_module import TorchWorldModel
 
     model, _ = export_both(tmp_path, TWO_CAMERA_STEM)
@@ -252,3 +252,7 @@ def test_torch_module_refuses_the_arguments_that_the_python_api_refuses(tmp_path
         with pytest.raises(ShapeError) as actual:
             getattr(module, method_name)(*arguments)
         assert str(actual.value) == str(expected.value)
+    latents, actions = torch.tensor(latents), torch.tensor(actions)
+    assert torch.vmap(torch.func.jacrev(module, 1))(latents, actions).shape == (2, model.latent_width, 3)
+    with pytest.raises(ShapeError, match="NaN"):
+        torch.vmap(module)(latents, actions + np.nan)

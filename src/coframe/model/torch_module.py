@@ -47,6 +47,23 @@ class _TorchBackend:
         return torch.cat([part.expand(*shape, -1) for part in parts], -1)
 
 
+class _FiniteActionCheck(torch.autograd.Function):  # type: ignore[misc]
+    """`torch.vmap` permits a branch on a tensor's values only in a function with a batching rule."""
+
+    @staticmethod
+    def forward(actions: Tensor) -> None:
+        if not actions.isfinite().all():
+            raise ShapeError("actions contain NaN or infinity, expected finite values")
+
+    @staticmethod
+    def setup_context(*_: object, **__: object) -> None:
+        pass
+
+    @staticmethod
+    def vmap(_info: object, _axes: object, actions: Tensor) -> tuple[None, None]:
+        return _FiniteActionCheck.apply(actions), None
+
+
 class TorchWorldModel(nn.Module):  # type: ignore[misc]
     """The methods of `WorldModel` on tensors, differentiable in the features, latents, actions and parameters.
 
@@ -100,8 +117,7 @@ class TorchWorldModel(nn.Module):  # type: ignore[misc]
     def predict_step(self, latents: Tensor, actions: Tensor) -> Tensor:
         current = self._convert_vectors("latents", latents, self.numpy_model.latent_width)
         values = self._convert_vectors("actions", actions, self.numpy_model.action_width)
-        if not _TorchBackend(self).mask_columns(values, "stem.action.scale").isfinite().all():
-            raise ShapeError("actions contain NaN or infinity, expected finite values")
+        _FiniteActionCheck.apply(_TorchBackend(self).mask_columns(values.detach(), "stem.action.scale"))
         return self._create_arithmetic().predict_step(current, values)
 
     def predict_rollout(self, latents: Tensor, actions: Tensor) -> Tensor:
