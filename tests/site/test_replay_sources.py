@@ -35,10 +35,10 @@ async def test_cap_is_divided_among_the_workers_that_evaluate_the_round(credenti
 @pytest.mark.parametrize("role", [Role.SITE, Role.AUDITOR])
 @pytest.mark.parametrize("thread_count", [2, 8, 32, 96])
 async def test_open_downloads_stay_below_the_request_limit_of_the_role(credentials, monkeypatch, role, thread_count):
-    source, window_sizes = PoolSource(credentials.identity, credentials.name, b"", NetworkSettings(), None), []
+    source, download_counts = PoolSource(credentials.identity, credentials.name, b"", NetworkSettings(), None), []
 
-    def evaluate_submissions(_context, _blobs, _queue, window_size, _worker_count):
-        window_sizes.append(window_size)
+    def evaluate_submissions(_context, _blobs, _queue, _window_size, download_count, _worker_count):
+        download_counts.append(download_count)
         return {}, b""
 
     async def read_blob(_):
@@ -52,4 +52,4 @@ async def test_open_downloads_stay_below_the_request_limit_of_the_role(credentia
             recomputer.limit_downloads_for_site()
         recomputer.start_workers(200)
         await recomputer.evaluate_submissions((context, None, None), range(200))
-    assert 1 < sum(window_sizes) < CONCURRENT_REQUESTS[role]
+    assert 1 < sum(download_counts) < CONCURRENT_REQUESTS[role]

@@ -1,6 +1,7 @@
 """Per-member limits on requests and on memory. Members are told apart by key, never by address."""
 
 import asyncio
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterator
@@ -11,14 +12,13 @@ from coframe.protocol.members import Member, Role
 
 # Each limit holds for one member on one API worker. A site needs about 10 requests a round, 2 of them at a time.
 REQUESTS_PER_S = {Role.SITE: 50, Role.VIEWER: 50, Role.AUDITOR: 1000, Role.ADMINISTRATOR: 1000}
-CONCURRENT_REQUESTS = {Role.SITE: 16, Role.VIEWER: 16, Role.AUDITOR: 64, Role.ADMINISTRATOR: 64}
+CONCURRENT_REQUESTS = {Role.SITE: 16, Role.VIEWER: 16, Role.AUDITOR: 128, Role.ADMINISTRATOR: 128}
 BURST_S = 4
 PACED_REQUESTS_PER_S = 4  # Commitments and status requests. A site needs one a round, and one for each retry.
 ERROR_REPORTS_PER_S = 0.2  # A site needs one for each revision.
 ERROR_REPORT_BURST = 16
-LARGE_DOWNLOAD_SIZE = 16 << 20
-CONCURRENT_LARGE_DOWNLOADS = 2
-CONCURRENT_SMALL_DOWNLOADS = 6
+# By the largest size of a download: how many may be in memory. Between regions each waits for round trips there.
+CONCURRENT_DOWNLOADS = {1 << 20: 64, 8 << 20: 16, 16 << 20: 6, math.inf: 2}
 MAX_UNQUEUED_UPLOAD_SIZE = 64 << 10
 MIN_UPLOAD_BYTES_PER_S = 100_000
 UPLOAD_GRACE_PERIOD_S = 30.0
@@ -89,15 +89,17 @@ class DownloadQueue:
 
     def __init__(self) -> None:
         self._site_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._large: dict[Role, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CONCURRENT_LARGE_DOWNLOADS))
-        self._small: dict[Role, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CONCURRENT_SMALL_DOWNLOADS))
+        self._permits = {
+            (role, size): asyncio.Semaphore(count) for role in Role for size, count in CONCURRENT_DOWNLOADS.items()
+        }
 
     @asynccontextmanager
     async def acquire_permit(self, member: Member, size: int) -> AsyncIterator[None]:
         async with AsyncExitStack() as stack:
             if member.role == Role.SITE:
                 await stack.enter_async_context(self._site_locks[member.name])
-            await stack.enter_async_context((self._large if size > LARGE_DOWNLOAD_SIZE else self._small)[member.role])
+            max_size = min(limit for limit in CONCURRENT_DOWNLOADS if size <= limit)
+            await stack.enter_async_context(self._permits[member.role, max_size])
             yield
 
 

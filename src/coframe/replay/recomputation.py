@@ -1,6 +1,7 @@
 """Runs the revision function of an ended round on this machine, for replay and for ``pool explain``."""
 
 import asyncio
+import math
 import os
 import tempfile
 from collections.abc import Callable, Sequence
@@ -20,15 +21,16 @@ from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
 from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.sources import BlobSource, PoolSource
-from coframe.replay.worker import ReplayWorker, read_submission
+from coframe.replay.worker import BLOBS_PER_SUBMISSION, ReplayWorker, read_submission
 
 MEMORY_PER_THREAD = 1 << 30  # Ample for a worker process with a model of 20 million parameters.
 # Each worker process has its own base weights and sum. Above this size of the weights, threads share them instead,
 # since the native calls are then long enough that the GIL costs nothing.
 MAX_SIZE_FOR_PROCESSES = 256 << 20
 LARGE_DELTA_CONCURRENCY = 2  # One is read while the other one is evaluated.
-MAX_WINDOW_SIZE = 3
-MAX_DOWNLOAD_COUNT = 60  # Below the number of requests that an API worker lets an auditor have open.
+MAX_WORKER_DOWNLOAD_COUNT = 16  # Between regions a download takes up to 1 s, and a worker needs 16 a second.
+SPARE_SUBMISSION_COUNT = 2  # Beyond those that a worker downloads: one is evaluated, and one is ready.
+MAX_DOWNLOAD_COUNT = 112  # Below the number of requests that an API worker lets an auditor have open.
 MAX_SITE_DOWNLOAD_COUNT = 8  # Half of a site's limit, which its daemon shares.
 CACHED_BLOB_COUNT = 6  # A round's configuration, assets, base, best and new weights, and one spare.
 
@@ -168,15 +170,16 @@ class Recomputer:
     async def _evaluate_in_workers(self, context: RoundContext, submissions: Sequence[Submission]) -> Evaluations:
         references = context.record.config, context.config.assets, context.record.base_weights
         blobs = {blob: await self.read_cached_blob(blob) for blob in references}
-        download_count = min(self._max_download_count, len(submissions))
-        window_size = max(1, min(MAX_WINDOW_SIZE, download_count // len(self._workers)))
+        download_count = min(MAX_WORKER_DOWNLOAD_COUNT, self._max_download_count // len(self._workers))
+        share = math.ceil(len(submissions) / len(self._workers))
+        window_size = min(share, download_count // BLOBS_PER_SUBMISSION + SPARE_SUBMISSION_COUNT)
         queue = iter(list(submissions))  # A list's iterator is thread-safe.
         workers = self._workers[: len(submissions)]
         missing_errors = []
 
         def evaluate_share(worker: ReplayWorker) -> tuple[dict[str, Verdict], bytes]:
             try:
-                return worker.evaluate_submissions(context, blobs, queue, window_size, len(workers))
+                return worker.evaluate_submissions(context, blobs, queue, window_size, download_count, len(workers))
             except IntegrityError as error:
                 if not is_blob_missing(error):
                     raise

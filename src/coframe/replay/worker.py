@@ -21,7 +21,9 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.client.link import Link
 from coframe.concurrency.processes import build_module_command
+from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.loading import BlobReader, ContextLoader
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
@@ -31,6 +33,7 @@ from coframe.replay.sources import BlobSource, open_source, share_download_cap
 
 SIZE_BYTES = 8
 PIPE_SIZE = 1 << 20
+BLOBS_PER_SUBMISSION = 1 + EXCHANGE_COUNT
 
 
 class _Setup(Message, frozen=True):
@@ -45,6 +48,7 @@ class _StartRound(Message, frozen=True, tag=True):
     record: RoundRecord
     secret: str
     blobs: tuple[BlobRef, ...]
+    download_count: int  # The limit of this worker's open requests.
     worker_count: int  # Those that evaluate this round.
 
 
@@ -74,9 +78,9 @@ _REQUEST_TYPE: Any = _StartRound | _Evaluate | _ExportSum
 
 
 async def read_submission(read_blob: BlobReader, submission: Submission) -> tuple[Bytes, list[Bytes]]:
-    """Return the payload and the answers."""
+    """Return the payload and the answers. They are read at once, since a node needs round trips for each."""
     with locate_errors(f"site {submission.participant!r}"):
-        payload, *answers = [await read_blob(blob) for blob in submission.list_blobs()]
+        payload, *answers = await map_concurrently(read_blob, submission.list_blobs(), BLOBS_PER_SUBMISSION)
     return payload, answers
 
 
@@ -103,17 +107,18 @@ class ReplayWorker:
         blobs: Mapping[BlobRef, Bytes],
         queue: Iterator[Submission],
         window_size: int,
+        download_count: int,
         worker_count: int,
     ) -> tuple[dict[str, Verdict], bytes]:
         """Take from ``queue`` until it is empty. Return the verdicts by site, and the export of their partial sum.
 
-        ``blobs`` holds the round's configuration, assets and base weights. The child reads up to ``window_size``
-        submissions at a time, so that its downloads overlap its evaluations.
+        ``blobs`` holds the round's configuration, assets and base weights. The child holds up to ``window_size``
+        submissions and reads up to ``download_count`` blobs at a time, so that its downloads overlap its evaluations.
         An error for a missing blob is raised after all replies are read, so the worker can evaluate another round.
         """
         replies: list[_Evaluation] = []
         try:
-            start = _StartRound(context.record, context.secret, tuple(blobs), worker_count)
+            start = _StartRound(context.record, context.secret, tuple(blobs), download_count, worker_count)
             _write_frames(self._requests, [encode_message(start), *blobs.values()])
             sent_count = 0
             for sent_count, submission in enumerate(queue, 1):
@@ -178,14 +183,20 @@ class _Evaluator:
     async def _get_round_blob(self, blob: BlobRef) -> Bytes:
         return self._round_blobs[blob]
 
-    async def start_round(self, record: RoundRecord, secret: str, blobs: dict[BlobRef, Bytes]) -> None:
-        self._round_blobs = blobs
+    async def _download_blob(self, blob: BlobRef) -> Bytes:
+        async with self._download_permits:
+            return await self._read_blob(blob)
+
+    async def start_round(
+        self, record: RoundRecord, secret: str, blobs: dict[BlobRef, Bytes], download_count: int
+    ) -> None:
+        self._round_blobs, self._download_permits = blobs, asyncio.Semaphore(download_count)
         self._context = await self._loader.load_context(record, secret, is_for_verdicts=True)
         self._partial_sum = self._context.create_partial_sum(self._partial_sum)
 
     async def send_verdict(self, submission: Submission) -> None:
         try:
-            arguments = submission.commitment.message, *await read_submission(self._read_blob, submission)
+            arguments = submission.commitment.message, *await read_submission(self._download_blob, submission)
             verdict = await self._run_in_thread(self._context.evaluate_submission, *arguments, self._partial_sum)
             reply = _Evaluation(submission.participant, verdict)
         except UnavailableError as error:
@@ -221,9 +232,10 @@ async def _serve_requests(requests: IO[bytes], replies: IO[bytes]) -> None:
         evaluator = _Evaluator(read_blob, replies)
         while True:
             match decode_message(await read_frame(), _REQUEST_TYPE):
-                case _StartRound(record, secret, blobs, worker_count):
+                case _StartRound(record, secret, blobs, download_count, worker_count):
                     share_download_cap(setup.source, link, worker_count)
-                    await evaluator.start_round(record, secret, {blob: await read_frame() for blob in blobs})
+                    contents = {blob: await read_frame() for blob in blobs}
+                    await evaluator.start_round(record, secret, contents, download_count)
                 case _Evaluate(submission):
                     tasks.add(task := asyncio.create_task(evaluator.send_verdict(submission)))
                     task.add_done_callback(exit_on_error)

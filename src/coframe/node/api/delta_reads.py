@@ -32,7 +32,7 @@ class DeltaReads:
         self._checks: TaskCache[tuple[int, int], bool] = TaskCache(64)
         self._reads: TaskCache[tuple[str, str | None, int, int], None] = TaskCache(CACHED_READ_COUNT)
 
-    async def _fetch_changes(self) -> ReaderHistory:
+    async def _fetch_changes(self, is_local: bool = False) -> ReaderHistory:
         """The result has every administrator's change so far, and no read times."""
 
         async def read_history() -> ReaderHistory:
@@ -41,7 +41,7 @@ class DeltaReads:
             return ReaderHistory(readers, await list_reader_changes(self._metadata), {})
 
         # A reader's rotation of its own key changes only the second value.
-        versions = await self._ledger.get_membership_version(), self._membership.reader_write_count
+        versions = await self._ledger.get_membership_version(is_local), self._membership.reader_write_count
         return await self._histories.get_result(versions, read_history)
 
     async def fetch_history(self) -> ReaderHistory:
@@ -52,8 +52,9 @@ class DeltaReads:
         """Raise ``RefusalError`` if the round's update contains a delta that was sent under a list without ``reader``.
 
         It covers all deltas of that round, since the update less the others would give that one.
+        The caller has just read ``reader`` by a linearizable read, so this node's replica has every earlier change.
         """
-        first_round = (await self._fetch_changes()).get_first_round(reader.name)
+        first_round = (await self._fetch_changes(is_local=True)).get_first_round(reader.name)
         find_delta = partial(self._has_earlier_listed_delta, state, round_number, first_round)
         if first_round > 1 and await self._checks.get_result((round_number, first_round), find_delta):
             raise RefusalError(

@@ -631,9 +631,10 @@ class Ledger:
         """Return a value that changes with each member write, except a join or a member's own key rotation."""
         return await self._metadata.get(MEMBERSHIP_VERSION_KEY)
 
-    async def get_membership_version(self) -> bytes:
+    async def get_membership_version(self, is_local: bool = False) -> bytes:
         """Return a value that changes with each member write, except a member's own key rotation."""
-        versions = await asyncio.gather(self.get_opening_version(), self._metadata.get(JOIN_VERSION_KEY))
+        read = self._metadata.get_local if is_local else self._metadata.get
+        versions = await asyncio.gather(read(MEMBERSHIP_VERSION_KEY), read(JOIN_VERSION_KEY))
         return b"/".join(version or b"" for version in versions)
 
     async def is_key_withdrawn(self, name: str, round_number: int) -> bool:
