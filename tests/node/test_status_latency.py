@@ -19,6 +19,7 @@ from coframe.protocol.key_changes import KeyStatus
 from coframe.protocol.nodes import NODES_PATH
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MaintenanceStatus, NodeHealth
+from tests.support.waiting import wait_until
 
 HEALTH = NodeHealth(True, True, 1, 1, 1, 2**40, MaintenanceStatus(0, True, 0, 0, 0, 0, 0, 0, 0, None))
 
@@ -33,7 +34,8 @@ class ReadCounter:
 
     async def _count_read(self, read, *arguments):
         started_depth = self.depth
-        await asyncio.sleep(0.05)  # Concurrent reads all start before one ends.
+        for _ in range(20):  # Concurrent reads all start before one ends.
+            await asyncio.sleep(0)
         if asyncio.current_task() not in self._background_tasks and not self._is_probe():
             self.depth = max(self.depth, started_depth + 1)
         return await read(*arguments)
@@ -42,9 +44,17 @@ class ReadCounter:
         return asyncio.current_task().get_coro().__qualname__ == "RoundView.refresh"
 
 
+@pytest.fixture
+async def counter(api_node, monkeypatch):
+    async def has_members() -> bool:
+        return api_node.context.membership.count_members() > 0
+
+    await wait_until(has_members)  # Until then, the authentication reads the store.
+    return ReadCounter(api_node.context.runtime.metadata, monkeypatch)
+
+
 @pytest.mark.parametrize("path", [STATUS_PATH, MEMBER_STATUS_PATH, NODES_PATH])
-async def test_request_needs_one_round_of_linearizable_reads(api_node, monkeypatch, path):
-    counter = ReadCounter(api_node.context.runtime.metadata, monkeypatch)
+async def test_request_needs_one_round_of_linearizable_reads(api_node, counter, path):
     assert await api_node.send_request(api_node.administrator_key, "GET", path) == (200, None)
     assert counter.depth == 1
 
@@ -52,9 +62,8 @@ async def test_request_needs_one_round_of_linearizable_reads(api_node, monkeypat
 @pytest.mark.parametrize(
     ("path", "expected_depth"), [("/metrics", 1), ("/dashboard", 2), ("/dashboard/rounds", 1), ("/dashboard/sites", 1)]
 )
-async def test_page_needs_few_rounds_of_linearizable_reads(api_node, monkeypatch, path, expected_depth):
+async def test_page_needs_few_rounds_of_linearizable_reads(api_node, counter, path, expected_depth):
     token = create_read_token(api_node.administrator_key, api_node.pool_id, int(time.time()) + 600)
-    counter = ReadCounter(api_node.context.runtime.metadata, monkeypatch)
     async with api_node.client.get(path, headers={"Authorization": f"Bearer {token}"}) as response:
         assert response.status == 200
     assert counter.depth == expected_depth

@@ -22,7 +22,7 @@ async def test_restart_of_a_node_during_a_pending_change_is_no_switch(monkeypatc
 
     async def is_next_worker_switching() -> bool:
         environment = await asyncio.wait_for(environments.get(), 60)
-        runtime = Mock(**{"blobs.peers.generation": node_set.worker_generation})
+        runtime = Mock(metadata=AsyncMock(), **{"blobs.peers.generation": node_set.worker_generation})
         with monkeypatch.context() as patch:
             for name, value in environment.items():
                 patch.setenv(name, value)
@@ -30,7 +30,7 @@ async def test_restart_of_a_node_during_a_pending_change_is_no_switch(monkeypatc
 
     monkeypatch.setattr(asyncio, "create_subprocess_exec", record_environment)
     monkeypatch.setattr(supervisor, "is_listed", Mock(return_value=True))
-    monkeypatch.setattr(restarts, "fetch_node_set", AsyncMock(return_value=node_set))
+    monkeypatch.setattr(restarts, "decode_node_set", Mock(return_value=node_set))
     monkeypatch.setattr(restarts, "fetch_node_set_status", AsyncMock(return_value=Mock(pending_step="waiting")))
     task = asyncio.create_task(supervisor._run_workers(state, AsyncMock(), [["worker"]]))
     try:

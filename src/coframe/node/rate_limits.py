@@ -18,7 +18,7 @@ PACED_REQUESTS_PER_S = 4  # Commitments and status requests. A site needs one a 
 ERROR_REPORTS_PER_S = 0.2  # A site needs one for each revision.
 ERROR_REPORT_BURST = 16
 # By the largest size of a download: how many may be in memory. Between regions each waits for round trips there.
-CONCURRENT_DOWNLOADS = {1 << 20: 64, 8 << 20: 16, 16 << 20: 6, math.inf: 2}
+CONCURRENT_DOWNLOADS = {2 << 20: 32, 8 << 20: 16, 16 << 20: 6, math.inf: 2}
 MAX_UNQUEUED_UPLOAD_SIZE = 64 << 10
 MIN_UPLOAD_BYTES_PER_S = 100_000
 UPLOAD_GRACE_PERIOD_S = 30.0

@@ -32,7 +32,8 @@ MAX_WORKER_DOWNLOAD_COUNT = 16  # Between regions a download takes up to 1 s, an
 SPARE_SUBMISSION_COUNT = 2  # Beyond those that a worker downloads: one is evaluated, and one is ready.
 MAX_DOWNLOAD_COUNT = 112  # Below the number of requests that an API worker lets an auditor have open.
 MAX_SITE_DOWNLOAD_COUNT = 8  # Half of a site's limit, which its daemon shares.
-CACHED_BLOB_COUNT = 6  # A round's configuration, assets, base, best and new weights, and one spare.
+CACHED_BLOB_COUNT = 8  # A round's configuration, assets, episodes, base, best and new weights, and two updates.
+CACHED_RECORD_COUNT = 12  # The reports, configurations, rosters and changes of three rounds.
 
 T = TypeVar("T")
 
@@ -72,6 +73,7 @@ class Recomputer:
     """A thread pool and a blob reader. It serves one round at a time, and reuses memory from one to the next.
 
     With a ``source``, it can evaluate submissions in ``thread_count`` worker processes, which read from that source.
+    Those can start a round while this process completes the previous one.
     """
 
     def __init__(
@@ -81,7 +83,10 @@ class Recomputer:
         self.thread_count = thread_count or _choose_thread_count()
         self.reads_from_pool = isinstance(source, PoolSource)
         self._source = source
+        self.accepts_next_round = asyncio.Event()  # The workers are idle, and the next base weights are cached.
         self._executor = ThreadPoolExecutor(self.thread_count)
+        self._worker_executor = ThreadPoolExecutor(self.thread_count)  # Its threads only wait for the workers.
+        self._records: dict[BlobRef, Bytes] = {}  # The most recently used is last.
         self._blob_cache: TaskCache[BlobRef, Bytes] = TaskCache(CACHED_BLOB_COUNT)
         self._loader = ContextLoader(self.read_cached_blob, self.run_in_thread)
         self._workers: list[ReplayWorker] = []
@@ -96,6 +101,7 @@ class Recomputer:
         for worker in self._workers:
             worker.kill()
         self._executor.shutdown(cancel_futures=True)
+        self._worker_executor.shutdown(cancel_futures=True)
         for worker in self._workers:
             worker.close()
         if self._progress_descriptor is not None:
@@ -109,8 +115,18 @@ class Recomputer:
 
         return await self._blob_cache.get_result(blob, read_content)
 
+    async def read_record(self, blob: BlobRef) -> Bytes:
+        self._records[blob] = content = self._records.pop(blob, None) or await self.read_blob(blob)
+        if len(self._records) > CACHED_RECORD_COUNT:
+            del self._records[next(iter(self._records))]
+        return content
+
     async def read_message(self, blob: BlobRef, message_type: type[T]) -> T:
-        return decode_message(await self.read_blob(blob), message_type)
+        return decode_message(await self.read_record(blob), message_type)
+
+    @property
+    def has_workers(self) -> bool:
+        return bool(self._workers)
 
     async def run_in_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
@@ -137,7 +153,7 @@ class Recomputer:
 
     def release_other_weights(self, record: RoundRecord) -> None:
         """Drop the cached weights and updates that ``record`` does not name."""
-        named_blobs = record.base_weights, record.best_weights
+        named_blobs = record.base_weights, record.best_weights, record.previous_update
         self._blob_cache.discard_results(lambda blob: blob.kind is BlobKind.REVISION and blob not in named_blobs)
 
     async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
@@ -186,7 +202,10 @@ class Recomputer:
                 missing_errors.append(error)  # A site continues with the next round, so all workers must be idle.
                 return {}, b""
 
-        shares = await asyncio.gather(*(self.run_in_thread(partial(evaluate_share, worker)) for worker in workers))
+        run_in_executor = asyncio.get_running_loop().run_in_executor
+        shares = await asyncio.gather(
+            *(run_in_executor(self._worker_executor, evaluate_share, item) for item in workers)
+        )
         if missing_errors:
             raise missing_errors[0]
         verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}
@@ -200,8 +219,9 @@ class Recomputer:
         fills = context.create_partial_sum()
 
         async def add_term(term: FillTerm) -> None:
-            read_blob = self.read_cached_blob if term.blob == report.record.base_weights else self.read_blob
-            await self.run_in_thread(partial(context.add_fill_term, term, await read_blob(term.blob), fills))
+            is_base = term.blob == report.record.base_weights
+            content = context.base_weights.data.cast("B") if is_base else await self.read_blob(term.blob)
+            await self.run_in_thread(partial(context.add_fill_term, term, content, fills))
 
         await map_concurrently(add_term, terms, min(self.get_concurrency(report.record), self._max_download_count))
         return computation._replace(fills=fills)

@@ -1,5 +1,6 @@
 """Gathers what explains a round. ``pool explain`` and the dashboard differ only in their ``RecordSource``."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -44,36 +45,65 @@ class RoundFacts(NamedTuple):
     base_version: int | None = None  # The format version of the base revision.
 
 
+class _Base(NamedTuple):
+    config: PoolConfig | None  # None if it is lost.
+    report: RoundReport | None
+    roster: Collection[str] | None
+
+
 async def _read_roster(source: RecordSource, report: RoundReport | None) -> Collection[str] | None:
     if report is None or (report.skip is not None and report.skip.reason is Reason.ROUND_LOST):
         return None
     return (await source.read_message(report.record.roster, Roster)).public_keys
 
 
-async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
-    record, number = report.record, report.record.round_number
-    base = await source.read_revision(record.base_revision)
-    base_config = config = await source.read_message(record.config, PoolConfig)
-    try:
-        base_config = await source.read_message(base.config, PoolConfig)
-    except RefusalError as error:
-        if error.reason != Reason.NOT_FOUND:  # A restore may have lost it.
-            raise
-    attempts = list(report.refused_attempts or ())
+async def _read_base(source: RecordSource, report: RoundReport) -> _Base:
+    base = await source.read_revision(report.record.base_revision)
+
+    async def read_config() -> PoolConfig | None:
+        try:
+            return await source.read_message(base.config, PoolConfig)
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:  # A restore may have lost it.
+                raise
+            return None
+
+    async def read_report() -> tuple[RoundReport | None, Collection[str] | None]:
+        found = report if report.record.round_number == 1 else await source.read_report(max(1, base.round_number))
+        return found if base.number else None, await _read_roster(source, found)
+
+    config, (base_report, roster) = await asyncio.gather(read_config(), read_report())
+    return _Base(config, base_report, roster)
+
+
+async def _list_attempts(source: RecordSource, report: RoundReport) -> list[Contribution]:
+    number, attempts = report.record.round_number, list(report.refused_attempts or ())
     for listing_round in range(number + 1, number + 1 + MAX_LATE_ROUND_COUNT):
         if (following := await source.read_report(listing_round)) is None:
             attempts += await source.list_pending_attempts()
             break
         attempts += following.refused_attempts or ()
-    base_report = report if number == 1 else await source.read_report(max(1, base.round_number))
+    return [item for round_number, item in assign_attempts(attempts) if round_number == number]
+
+
+async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
+    """The reads are concurrent, since each can take several round trips between regions."""
+    base, config, roster, attempts, error_reports = await asyncio.gather(
+        _read_base(source, report),
+        source.read_message(report.record.config, PoolConfig),
+        source.read_message(report.record.roster, Roster),
+        _list_attempts(source, report),
+        source.list_error_reports(),
+    )
+    base_config = base.config or config
     return RoundFacts(
         report,
-        base_report if base.number else None,
+        base.report,
         list_changes(base_config, config),
-        (await source.read_message(record.roster, Roster)).public_keys,
-        [item for round_number, item in assign_attempts(attempts) if round_number == number],
-        await _read_roster(source, base_report),
-        [signed.message for signed in await source.list_error_reports()],
+        roster.public_keys,
+        attempts,
+        base.roster,
+        [signed.message for signed in error_reports],
         config.gates.regression_limit / Q16_ONE,
         base_config.version,  # The header of a genesis always has version 1.
     )

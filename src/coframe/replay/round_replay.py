@@ -1,15 +1,19 @@
 """Rechecks one round: from all its deltas, or as a site that can read only its own."""
 
-from collections.abc import Mapping, Sequence
-from functools import partial
+import asyncio
+from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
+from coframe.aggregation.rules import Weights
 from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import (
@@ -31,12 +35,55 @@ from coframe.replay.worker import read_submission
 async def recompute_round(recomputer: Recomputer, report: RoundReport) -> None:
     """Recompute every verdict, the revision and the review. Raises ``IntegrityError`` with the first difference."""
     computation = await recomputer.start_round(report.get_private_record(), report.secret)
-    verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
+    async with run_in_background(_cache_result(recomputer, computation, report)):
+        verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
+    if recomputer.has_workers:
+        recomputer.accepts_next_round.set()
     best_revision = report.record.get_best_after_skip()
     if _check_quorum(report):
         best_revision = await _recompute_revision(recomputer, computation, report, worker_sums)
     require_equal("the next best revision", report.best_revision, best_revision)
     _check_review(computation, report, verdicts, await recomputer.read_message(report.record.roster, Roster))
+
+
+@asynccontextmanager
+async def run_in_background(prefetch: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
+    """Run ``prefetch`` during the block, and await it afterwards. The read that it anticipates raises its error."""
+    task = asyncio.create_task(prefetch)
+    try:
+        yield
+        with suppress(CoframeError, OSError):
+            await task
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
+def _is_stored(recomputer: Recomputer, record: RoundRecord, revision: Revision) -> bool:
+    """A node would only rebuild the other weights."""
+    return not recomputer.reads_from_pool or is_snapshot(revision, record.base_weights)
+
+
+async def _cache_result(recomputer: Recomputer, computation: RoundComputation, report: RoundReport) -> None:
+    """Get the published weights, with which the workers start the next round while this one's are recomputed."""
+    if not recomputer.has_workers or (revision := report.revision) is None or revision.update is None:
+        return
+    update = await recomputer.read_cached_blob(revision.update, await recomputer.read_blob(revision.update))
+    if _is_stored(recomputer, report.record, revision):
+        await recomputer.read_cached_blob(revision.weights, await recomputer.read_blob(revision.weights))
+    else:
+        weights, blob = await _apply_update(recomputer, report.record, computation.context.base_weights, update)
+        await recomputer.read_cached_blob(blob, weights)
+
+
+async def _apply_update(
+    recomputer: Recomputer, record: RoundRecord, base_weights: Weights, update: Bytes
+) -> tuple[Bytes, BlobRef]:
+    def compute_weights() -> tuple[Bytes, BlobRef]:
+        weights = get_round_format(record.version).combining.apply_update(base_weights, update).data.cast("B")
+        return weights, describe_blob(BlobKind.REVISION, record.round_number, weights)
+
+    return await recomputer.run_in_thread(compute_weights)
 
 
 async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> None:
@@ -86,9 +133,7 @@ async def recompute_header(
     recomputer.release_other_weights(record)
     base_weights = np.frombuffer(await recomputer.read_cached_blob(record.base_weights), "<i4")
     update = await recomputer.read_blob(revision.update)
-    apply_update = get_round_format(record.version).combining.apply_update
-    weights = (await recomputer.run_in_thread(partial(apply_update, base_weights, update))).data.cast("B")
-    weights_blob = describe_blob(BlobKind.REVISION, record.round_number, weights)
+    weights, weights_blob = await _apply_update(recomputer, record, base_weights, update)
     rules = get_round_format(record.version).records
     accepted_hash = rules.combine_commitment_hashes(accepted_hashes)
     expected = replace(rules.build_revision(record, (), revision.update, weights_blob), accepted_hash=accepted_hash)
@@ -123,9 +168,9 @@ async def _recompute_revision(
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, finished.weights.data.cast("B"))
     revision = get_round_format(record.version).records.build_revision(record, accepted, update_blob, weights_blob)
     require_equal("the revision", report.revision, revision)
-    # The stored copies, which sites download, must be intact too. A node would only rebuild the other weights.
-    await recomputer.read_blob(update_blob)
-    is_stored = not recomputer.reads_from_pool or is_snapshot(revision, record.base_weights)
+    # The stored copies, which sites download, must be intact too.
+    await recomputer.read_cached_blob(update_blob)
+    is_stored = _is_stored(recomputer, record, revision)
     await recomputer.read_cached_blob(weights_blob, None if is_stored else finished.weights.data.cast("B"))
     return revision.number if finished.is_new_best else record.best_revision
 

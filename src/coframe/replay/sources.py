@@ -65,4 +65,5 @@ async def open_source(source: BlobSource, worker_index: int, link: Link) -> Asyn
     async with PoolClient(Credentials(source.identity, source.name, SigningKey(source.key_seed)), options) as client:
         # A node rebuilds each blob that it serves from its peers' shards, so one node alone would limit the rate.
         client.connection.select_node(worker_index)
+        client.connection.set_uploading(True)  # Between distant regions, only the checking nodes hold the shards.
         yield partial(download_blob, client)

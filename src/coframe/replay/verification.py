@@ -2,13 +2,15 @@
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec import UNSET
 
 from coframe.client.transport import PoolClient
+from coframe.concurrency.tasks import run_until_first
 from coframe.formats.base_weights import list_converted_weights, load_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
@@ -38,7 +40,7 @@ from coframe.replay.pool_history import (
     list_replayed_blobs,
 )
 from coframe.replay.recomputation import Recomputer, has_large_model
-from coframe.replay.round_replay import recompute_round
+from coframe.replay.round_replay import recompute_round, run_in_background
 from coframe.replay.sources import BundleSource, describe_pool_source, download_blob
 
 # Below both, starting the worker processes costs more than they gain.
@@ -153,23 +155,70 @@ async def _replay_rounds(
             await recomputer.read_cached_blob(blob)
     submission_count = accepted_count = 0
     unchecked: list[str] = []
-    for index, result in enumerate(signed.message for signed in history.results):
+    results = [signed.message for signed in history.results]
+
+    async def replay_round(index: int) -> None:
+        nonlocal previous, submission_count, accepted_count
+        result = results[index]
         with locate_errors(f"round {result.round_number}"):
             report = await recomputer.read_message(result.report, RoundReport)
             if is_round_lost(result):
                 require_equal("the number of deltas in a lost round", len(report.submissions), 0)
             else:
                 await _check_records(recomputer, history, result, report, previous)
-                unchecked += await authority.check_round(report, previous)
-                unchecked += await _check_omitted_sites(recomputer, report)
-                await check_round(recomputer, report)
-        previous = report
-        submission_count += len(report.submissions)
-        accepted_count += len(select_accepted(report.submissions))
-        unchecked += _list_unchecked_verdicts(report)
-        if on_progress is not None:
-            on_progress(index + 1, len(history.results))
+                unchecked.extend(await authority.check_round(report, previous))
+                unchecked.extend(await _check_omitted_sites(recomputer, report))
+            previous = report
+            submission_count += len(report.submissions)
+            accepted_count += len(select_accepted(report.submissions))
+            unchecked.extend(_list_unchecked_verdicts(report))
+            if not is_round_lost(result):
+                async with run_in_background(_cache_records(recomputer, results[index + 1 : index + 2])):
+                    await check_round(recomputer, report)
+
+    await _overlap_rounds(replay_round, len(results), recomputer.accepts_next_round, on_progress)
     return summarize_history(history, submission_count, accepted_count, unchecked)
+
+
+async def _overlap_rounds(
+    replay_round: Callable[[int], Coroutine[Any, Any, None]],
+    round_count: int,
+    accepts_next_round: asyncio.Event,
+    on_progress: ProgressCallback | None,
+) -> None:
+    """Start a round once the previous one has ended or set ``accepts_next_round``, with at most two in progress.
+
+    The error of the earliest round is raised.
+    """
+    tasks: dict[int, asyncio.Task[None]] = {}
+
+    async def finish_round(index: int) -> None:
+        if index in tasks:
+            await tasks[index]
+            del tasks[index]
+            if on_progress is not None:
+                on_progress(index + 1, round_count)
+
+    try:
+        for index in range(round_count):
+            accepts_next_round.clear()
+            tasks[index] = task = asyncio.create_task(replay_round(index))
+            await finish_round(index - 1)
+            await run_until_first(asyncio.wait([task]), accepts_next_round.wait())
+            if task.done():
+                await finish_round(index)
+        await finish_round(round_count - 1)
+    finally:
+        for task in tasks.values():
+            task.cancel()
+        await asyncio.gather(*tasks.values(), return_exceptions=True)
+
+
+async def _cache_records(recomputer: Recomputer, results: Sequence[RoundResult]) -> None:
+    for result in results:
+        if not is_round_lost(result):
+            for blob in (await recomputer.read_message(result.report, RoundReport)).record.list_records():
+                await recomputer.read_record(blob)
 
 
 def summarize_history(

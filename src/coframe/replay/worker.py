@@ -176,7 +176,7 @@ class _Evaluator:
         self._read_blob = read_blob
         self._replies = replies
         self._run_in_thread: Any = partial(asyncio.get_running_loop().run_in_executor, ThreadPoolExecutor(1))
-        self._round_blobs: dict[BlobRef, Bytes] = {}
+        self._round_blobs: Mapping[BlobRef, Bytes] = {}
         self._loader = ContextLoader(self._get_round_blob, self._run_in_thread)
         self._partial_sum = PartialSum(0)
 
@@ -188,7 +188,7 @@ class _Evaluator:
             return await self._read_blob(blob)
 
     async def start_round(
-        self, record: RoundRecord, secret: str, blobs: dict[BlobRef, Bytes], download_count: int
+        self, record: RoundRecord, secret: str, blobs: Mapping[BlobRef, Bytes], download_count: int
     ) -> None:
         self._round_blobs, self._download_permits = blobs, asyncio.Semaphore(download_count)
         self._context = await self._loader.load_context(record, secret, is_for_verdicts=True)

@@ -1,5 +1,6 @@
 """``coframe pool enroll``."""
 
+import asyncio
 import re
 import shlex
 import sys
@@ -104,8 +105,8 @@ async def _enroll_entries(
         with hold_invitation_seed(output_directory) as seed:  # The run that held it may have changed the members.
             return await _enroll_entries(client, entries, output_directory, is_reissue, addresses, seed)
 
-    await client.update_trust_root()
-    identity, node_set = client.credentials.current_identity, (await fetch_node_status(client)).node_set
+    _, node_status = await asyncio.gather(client.update_trust_root(), fetch_node_status(client))
+    identity, node_set = client.credentials.current_identity, node_status.node_set
     tls = identity.ca_certificate is not None
     if addresses:
         identity = replace(identity, node_urls=tuple(format_url(host, port, tls) for host, port in addresses))

@@ -39,7 +39,7 @@ def explain_revision(
             raise CoframeError("the pool has published no revision; --round explains a skipped round")
         return await _fetch_explanation(client, selected_round, is_recomputed)
 
-    explanation = run_with_client(credentials, fetch_selected_round)
+    explanation = run_with_client(credentials, fetch_selected_round, is_read_only=not is_recomputed)
     if csv_path is not None:
         write_csv(csv_path, Contribution.__struct_fields__, map(astuple, explanation.contributions))
     if as_json:

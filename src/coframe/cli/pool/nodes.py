@@ -191,7 +191,7 @@ def show_nodes(
         progress = await (wait(client) if should_wait else _fetch_progress(client))
         return *progress, None if as_json else await _repeat_until_available(client.fetch_trust_chain)
 
-    status, durability, chain = run_with_client(credentials, fetch_statuses)
+    status, durability, chain = run_with_client(credentials, fetch_statuses, is_read_only=not should_wait)
     node_set = status.node_set
     _update_node_urls(credentials, node_set)
     if as_json:

@@ -729,9 +729,10 @@ class Ledger:
         )
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:
-        public_keys = list(public_keys)
+        if not (public_keys := list(public_keys)):
+            return
         # Every key that was ever used is stored, so read only the range that holds these.
-        start_key, end_key = min(public_keys, default=""), max(public_keys, default="") + "\0"
+        start_key, end_key = min(public_keys), max(public_keys) + "\0"
         owners = await self._metadata.get_range(MEMBER_KEY_PREFIX + start_key, MEMBER_KEY_PREFIX + end_key)
         for public_key in public_keys:
             if MEMBER_KEY_PREFIX + public_key in owners:

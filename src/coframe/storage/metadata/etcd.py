@@ -161,6 +161,7 @@ class EtcdStore(MetadataStore):
             request["limit"] = min(max(1, len(page) * PAGE_BYTES // page_bytes), MAX_PAGE_RECORD_COUNT)
             if is_snapshot:
                 request.setdefault("revision", int(reply["header"]["revision"]))
+                request["serializable"] = True  # This node's replica has applied that revision.
             request["key"] = b64decode(reply["kvs"][-1]["key"]) + b"\0"
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
