@@ -325,6 +325,13 @@ def test_voter_with_a_closed_raft_port_does_not_block_the_restart_of_another():
     assert select_founders(3, network.node_set, statuses) == ("", "", "run-2", "run-3", "run-4")
 
 
+@pytest.mark.parametrize("port", ["refused", "failed"])
+def test_the_closed_port_of_a_stopped_member_is_no_cut_link(port):
+    links = [tuple(OWN_LINK if other == index else Link((), port) for other in range(3)) for index in range(3)]
+    statuses = [build_waiting_status(index, links=links[index]) for index in range(3)]
+    assert select_founders(0, NodeSet.build_initial(ADDRESSES[:3]), statuses) == ("run-0", "run-1", "run-2")
+
+
 def test_a_node_rejoins_only_with_a_link_to_the_leader():
     network = Network(3, {(0, 1): CUT})
     for leader, expected in ((0, Action.WAIT), (2, Action.REJOIN)):

@@ -67,7 +67,7 @@ class VoterExcluder:
     async def _is_member_down(self, session: aiohttp.ClientSession, url: str, silence_timeout_s: float) -> bool:
         started_at = time.monotonic()
         port = await probe_peer_port(session, url, get_status_timeout_s(self._state.round_trip_s))
-        if port == "silent":
+        if port in ("silent", "failed"):
             return time.monotonic() - self._silent_since.setdefault(url, started_at) >= silence_timeout_s
         self._silent_since.pop(url, None)
         return port == "refused"
@@ -137,7 +137,7 @@ class VoterExcluder:
                 urls = tuple(sorted(await fetch_voter_urls(self._gateway)))
                 while any(
                     status and status.voters is not UNSET and status.state == "running" and status.voters.urls != urls
-                    for index, status in enumerate(await state.poll_nodes())
-                    if index != state.settings.node_index
+                    for status, node in zip(await state.poll_nodes(), state.node_set.nodes, strict=True)
+                    if node != state.settings.address and node.etcd_peer_url in urls
                 ):
                     await asyncio.sleep(POLL_INTERVAL_S)

@@ -12,7 +12,7 @@ from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.nodes import NodeSet
 
 MemberState = Literal["waiting", "joining", "running"]
-PortState = Literal["open", "refused", "silent"]
+PortState = Literal["open", "refused", "failed", "silent"]  # A proxy before a closed port makes it "failed".
 
 
 class VoterView(Message, frozen=True):
@@ -90,11 +90,17 @@ def find_route(node_index: int, target_index: int, statuses: Statuses) -> tuple[
     return min(routes, key=len, default=None)
 
 
+def is_port_reachable(port: PortState, target: MemberStatus | None) -> bool:
+    """Of a member that does not run, an error is the expected answer."""
+    return port == "open" or (port != "silent" and target is not None and target.state != "running")
+
+
 def has_link(statuses: Statuses, source_index: int, target_index: int) -> bool:
     """Return whether the source can connect to the target without a relay, unless it reports nothing on that."""
     if (status := statuses[source_index]) is None or len(status.links) != len(statuses):
         return status is not None
-    return status.links[target_index].route == () and status.links[target_index].port != "silent"
+    link = status.links[target_index]
+    return link.route == () and is_port_reachable(link.port, statuses[target_index])
 
 
 def count_links(statuses: Statuses, first_index: int, second_index: int) -> int:

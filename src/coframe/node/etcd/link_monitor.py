@@ -13,7 +13,7 @@ import aiohttp
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.detection.round_trips import MAX_ROUND_TRIP_S
-from coframe.node.etcd.guard import Link, MemberStatus, PortState, Statuses, find_route
+from coframe.node.etcd.guard import Link, MemberStatus, PortState, Statuses, find_route, is_port_reachable
 from coframe.node.etcd.supervisor_api import (
     CONNECTION_ROUND_TRIP_COUNT,
     RoundTrips,
@@ -34,8 +34,10 @@ async def probe_peer_port(session: aiohttp.ClientSession, peer_url: str, timeout
     try:
         async with asyncio.timeout(timeout_s), session.get(f"{peer_url}/version") as response:
             await response.read()
+    except TimeoutError:
+        return "silent"
     except (aiohttp.ClientError, OSError, ValueError) as error:  # A malformed host raises ValueError.
-        return "refused" if isinstance(getattr(error, "os_error", None), ConnectionRefusedError) else "silent"
+        return "refused" if isinstance(getattr(error, "os_error", None), ConnectionRefusedError) else "failed"
     return "open"
 
 
@@ -101,6 +103,7 @@ class LinkMonitor:
                 probes = [tasks.create_task(probe_supervisor()), tasks.create_task(probe_member())]
                 timeout_s = MAX_QUEUE_DELAY_S + CONNECTION_ROUND_TRIP_COUNT * round_trip_s
                 _, pending = await asyncio.wait(probes, timeout=timeout_s)
-                is_timely = not pending and observation.status is not None and observation.port != "silent"
+                status = None if pending else observation.status
+                is_timely = status is not None and is_port_reachable(observation.port, status)
                 observation.timely_since = min(observation.timely_since, sent_at) if is_timely else math.inf
             await wait_for_tick(IDLE_PROBE_INTERVAL_S if is_idle() else PROBE_INTERVAL_S)
