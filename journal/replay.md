@@ -92,3 +92,34 @@ That is 1.8 times as fast, and misses the goal of 4. At a load of 64 to 94 it wa
 [the verifier in C](audit-verifier.md) the audit is only about 30% of the time. The gates, with the forward passes of their validation, take about a third, and the four
 requests for each delta a quarter. Native sums of the validation errors removed NumPy casts that were a tenth of a profile. The goal leaves 18 ms a delta, of which the
 audit alone takes 10.
+
+## Between distant regions
+
+A live replay of 4,800 `full` deltas, with round trips of 70, 150 and 250 ms between the nodes, took 586 s on 8 cores, of which about 2 were busy.
+
+**The limit.** With 2 steps, a delta is a payload of 4.2 MB and 1.6 MB of answers, so the replay downloads 28 GB: 89 s at 2.5 Gbit/s. It costs 0.14 core-seconds,
+which gives 83 s on 8 cores; the load of the large run, with 40 steps, suggests up to 0.24, or 146 s. So the limit is 89 to 146 s, and the goal needs 17 to 27 deltas a second.
+
+**What it waited for.** 24 submissions were in progress, each read its four blobs in sequence, and a blob took about 0.7 s in the small run below. That gives 8.6 deltas a second, and the large run had 8.2.
+The node checks the reader before and after it reads a blob, and each check was two linearizable reads in sequence. An API worker held only 6 blobs, also during the second check.
+Between two rounds the workers were idle, while the parent computed the revision and downloaded the same records several times.
+
+| Change | Why it is safe |
+|---|---|
+| A submission's blobs are read at once, with up to 112 requests in all, from the nearest checking nodes. | A worker holds at most 6 submissions. |
+| A check is one linearizable read, of the reader. The members' version then comes from the node's replica. | The replica has applied everything before that read. |
+| A node's limit of downloads depends on their size. | At most 288 MiB for each role and API worker, up from 96, besides the two large ones. |
+| The workers start a round while the parent recomputes the previous revision. Its weights come from the published update, and the next records are read ahead. | The weights are cached under their own hash, the revision is still recomputed, and the earliest round's error is raised. Two rounds' sums are in memory. A model without worker processes does not overlap. |
+
+Five nodes with one API worker each, the emulated links and the replay all shared 3 cores of a busy machine. Deltas had 2 steps. Times are in seconds, and every head hash was the same.
+
+| Pool | Replay | From region a | From region c |
+|---|---|---|---|
+| 2 rounds of 32, the earlier nodes | Earlier | 27.2 | 85.3 |
+| | Blobs at once | 16.0 | |
+| | And overlapping rounds | 14.8 | 55.2 |
+| 3 rounds of 60, the new nodes | Earlier | 66.7, 66.9 | |
+| | New | 24.6, 23.3, 24.8 | 38.6 |
+
+In the last row the 3 cores were 75 to 78% busy from region a and 67% from region c, the start included, and the replay itself used 25 to 28 core-seconds.
+The first three rows are single runs. The gain of the nodes' two changes was not measured on one pool: from region c, a delta took 0.86 s before them and 0.21 s after.
