@@ -136,7 +136,7 @@ def create_application(
             if route.unenrolled_handler is None or error.reason is not Reason.UNAUTHENTICATED:
                 raise
             return await handle_unenrolled_key(route.unenrolled_handler, request)
-        guard.record_request(request, member.name)
+        guard.record_request(request, member.name, member.is_reader)
         record_caller(request, is_member=True)
         condition = build_caller_condition(member, route.admits_revoked)
         with context.limits.admit_request(member), require_for_writes(condition), attribute_entries(member.name):

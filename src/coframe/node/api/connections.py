@@ -12,6 +12,7 @@ ANONYMOUS_TIMEOUT_S = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 2048
 PROBE_CONNECTIONS_PER_MEMBER = 3  # In addition. Probes are not signed, and a site of release 0.5.0 has three monitors.
 MAX_CONNECTIONS_PER_MEMBER = 128
+MAX_CONNECTIONS_PER_READER = 256  # Twice the requests that an auditor or an administrator may have open.
 SWEEP_INTERVAL_S = 1.0
 
 
@@ -36,7 +37,7 @@ class ConnectionGuard:
             self._close_anonymous(oldest)
         return protocol
 
-    def record_request(self, request: web.Request, member_name: str | None = None) -> None:
+    def record_request(self, request: web.Request, member_name: str | None = None, is_reader: bool = False) -> None:
         protocol = request.protocol
         if self._anonymous.pop(protocol, None) is None:
             return
@@ -45,7 +46,7 @@ class ConnectionGuard:
             return
         connections = {item: None for item in self._by_member.get(member_name, ()) if item.transport is not None}
         self._by_member[member_name] = connections | {protocol: None}
-        if len(connections) >= MAX_CONNECTIONS_PER_MEMBER:
+        if len(connections) >= (MAX_CONNECTIONS_PER_READER if is_reader else MAX_CONNECTIONS_PER_MEMBER):
             _abort_connection(next(iter(connections)))
 
     async def run(self) -> None:

@@ -159,7 +159,7 @@ class Dashboard:
             response = build_refusal(error.reason, error.message)
             response.headers["WWW-Authenticate"] = CHALLENGE
             return response
-        guard.record_request(request, member.name)
+        guard.record_request(request, member.name, member.is_reader)
         record_caller(request, is_member=True)
         with self._context.limits.admit_request(member):
             if member.role not in (roles := MONITORING_ROLES if request.path in VIEWER_PATHS else STATUS_READER_ROLES):
