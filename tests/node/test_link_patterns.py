@@ -304,6 +304,12 @@ def test_a_slow_leader_is_not_succeeded_by_its_neighbor_in_a_congested_region():
     assert select_successor(0, network.build_running_statuses(0), [1, 2, 3, 4], is_slow=True) == 2
 
 
+def test_a_leader_that_serves_a_majority_transfers_nothing_across_a_late_link():
+    statuses = Network(5, {(near, far): SLOW for near in (0, 1) for far in (2, 3, 4)}).build_running_statuses(2)
+    statuses[0] = Network(5, {}).build_running_statuses(2)[0]  # From before the congestion.
+    assert select_successor(2, statuses, [0, 3], is_slow=True) == 3
+
+
 def test_hung_member_without_a_vote_does_not_block_the_restart_of_another():
     survivor = replace(RUNNING, voters=build_voter_view(0, 1))
     hung = replace(RUNNING, voters=build_voter_view(0, 1, 2))

@@ -89,7 +89,7 @@ class LeaderChanger:
             self._stalled_at = now
         timeout_s = 2 * self._election_timeout_s  # Raft's own election comes first.
         if state.has_late_leader:
-            return 0 if has_longer_log else timeout_s
+            return timeout_s / 2 if has_longer_log else timeout_s
         if "leader" not in status:
             return math.inf
         # A saturated pool looks the same, and there a second election gains as little as the first.

@@ -11,7 +11,7 @@ from coframe.node.etcd.guard import MemberStatus, Statuses
 
 # A link counts once it has been timely for this long. A successor's need longer than the leader's, because the nodes
 # notice the return of a link at different times.
-ELECTION_LINK_AGE_S = FAILURE_TIMEOUT_S / 2
+ELECTION_LINK_AGE_S = 1.5 * FAILURE_TIMEOUT_S  # A congested link passes several probes in a row.
 LEADER_LINK_AGE_S = FAILURE_TIMEOUT_S
 SUCCESSOR_LINK_AGE_S = FAILOVER_S
 STABLE_LINK_AGE_S = SLOW_NODE_EXPIRY_S
@@ -25,9 +25,9 @@ def list_timely_nodes(status: MemberStatus | None, min_age_s: float) -> set[int]
 
 def is_leader_late(node_index: int, leader_index: int | None, statuses: Statuses) -> bool:
     """Return whether the leader's link is not timely for this node, or for most of this node's other timely peers."""
-    timely = list_timely_nodes(statuses[node_index], LEADER_LINK_AGE_S)
+    timely = list_timely_nodes(statuses[node_index], ELECTION_LINK_AGE_S)
     peers = timely - {node_index, leader_index}
-    late_count = sum(leader_index not in list_timely_nodes(statuses[index], LEADER_LINK_AGE_S) for index in peers)
+    late_count = sum(leader_index not in list_timely_nodes(statuses[index], ELECTION_LINK_AGE_S) for index in peers)
     return leader_index not in timely or 2 * late_count > len(peers)
 
 
@@ -84,6 +84,9 @@ def select_successor(leader_index: int, statuses: Statuses, candidates: Sequence
     def count_links(index: int, min_age_s: float = LEADER_LINK_AGE_S) -> int:
         return len(list_timely_nodes(statuses[index], min_age_s))
 
+    if 2 * count_links(leader_index) > len(statuses):  # A transfer across a late link would stop a served majority.
+        timely = list_timely_nodes(statuses[leader_index], SUCCESSOR_LINK_AGE_S)
+        candidates = [index for index in candidates if index in timely]
     ages_s = [LEADER_LINK_AGE_S] if is_slow else [LEADER_LINK_AGE_S, STABLE_LINK_AGE_S]
     successors = [
         index
