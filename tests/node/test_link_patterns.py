@@ -291,6 +291,14 @@ def test_the_leadership_does_not_follow_a_flapping_link(timely_ms):
     assert select_successor(2, statuses, [0], is_slow=False) is None
 
 
+def test_the_leadership_does_not_follow_the_congestion_that_it_causes():
+    """Node 0 leads and saturates its link to node 1. Node 2 did the same until 9 s ago."""
+    statuses = Network(3, {(0, 1): SLOW}).build_running_statuses(0)
+    first_link, *_ = statuses[2].links
+    statuses[2] = replace(statuses[2], links=(first_link, Link((), "open", 9000, lacks_quorum=True), OWN_LINK))
+    assert select_connecting_leader(0, statuses) is None
+
+
 def test_a_leader_is_late_for_a_node_whose_peers_find_it_late():
     """The longer a link, the longer a queue that still counts as timely."""
     statuses = Network(5, {(near, far): SLOW for near in (0, 1) for far in (2, 3)}).build_running_statuses(2)

@@ -64,12 +64,16 @@ def compute_campaign_delay(rank: int, is_term_new: bool, has_longer_log: bool, i
 
 
 def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | None:
-    """Return a node that has more timely links than the leader, one of them to a node that the leader cannot serve."""
+    """Return a node that has more timely links than the leader, one of them to a node that the leader cannot serve.
+
+    That link must be stable. Otherwise the leadership would follow the congestion that its own appends cause.
+    """
     served, successors = list_timely_nodes(statuses[leader_index], LEADER_LINK_AGE_S), []
     for index in sorted(served):
         if (status := statuses[index]) and status.has_quorum:
             timely = list_timely_nodes(status, SUCCESSOR_LINK_AGE_S)
-            if len(timely) > len(served) and any(status.links[other].lacks_quorum for other in timely - served):
+            gained = list_timely_nodes(status, STABLE_LINK_AGE_S) - served
+            if len(timely) > len(served) and any(status.links[other].lacks_quorum for other in gained):
                 successors.append((-len(timely), index))
     return min(successors)[1] if successors else None
 

@@ -46,6 +46,7 @@ class _Observation:
     status: MemberStatus | None = None
     port: PortState = "silent"
     timely_since: float = math.inf
+    has_been_timely: bool = False
     quorum_at: float = -math.inf
 
 
@@ -105,5 +106,7 @@ class LinkMonitor:
                 _, pending = await asyncio.wait(probes, timeout=timeout_s)
                 status = None if pending else observation.status
                 is_timely = status is not None and is_port_reachable(observation.port, status)
+                if is_timely and not observation.has_been_timely:  # A node's start is no fault of its link.
+                    observation.timely_since, observation.has_been_timely = -math.inf, True
                 observation.timely_since = min(observation.timely_since, sent_at) if is_timely else math.inf
             await wait_for_tick(IDLE_PROBE_INTERVAL_S if is_idle() else PROBE_INTERVAL_S)
