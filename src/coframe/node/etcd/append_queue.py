@@ -4,21 +4,24 @@ Until a lagging member has acknowledged an append of up to 1 MB, the leader queu
 later entries wait behind those. See journal/bugs/restored-link-leaves-region-unavailable.md.
 """
 
+import math
 import re
 import time
+from collections.abc import Mapping
 from contextlib import suppress
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import structlog
 
 from coframe.concurrency.ticks import wait_for_tick
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S
 from coframe.node.etcd.raft_transport import reset_append_stream
+from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.rpc import Endpoint
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.metadata.gateway import EtcdGateway
+from coframe.storage.metadata.gateway import EtcdGateway, Reply
 
 MIN_DUPLICATE_BYTES = 64 << 10  # The heartbeats of about 30 s.
 MIN_DUPLICATE_DURATION_S = 0.45 * FAILURE_TIMEOUT_S  # Just below two polls.
@@ -27,33 +30,61 @@ _RECEIVED_BYTES_PATTERN = re.compile(r'^etcd_network_peer_received_bytes_total\{
 log = structlog.get_logger()
 
 
-def _find_serving_leader(state: SupervisorState) -> int | None:
-    """Behind a congested link, the leader's status may be unknown."""
+class _Baseline(NamedTuple):
+    position: tuple[str, int] | None  # The sender's ID and the commit index, if it leads.
+    started_at: float
+    received_bytes: float
+
+
+class DuplicateDetector:
+    """An append is a duplicate if it does not advance the commit index, or if its sender no longer leads."""
+
+    def __init__(self) -> None:
+        self._baselines: dict[str, _Baseline] = {}
+
+    def list_senders(self, raft_state: Reply, received_bytes: Mapping[str, float], now: float) -> list[str]:
+        """Return the members that have kept sending duplicates. All IDs are hexadecimal."""
+        senders = []
+        for sender, byte_count in received_bytes.items():
+            # The commit index of ``raft_state`` does not wait for a slow disk.
+            position = (sender, raft_state["commit"]) if raft_state["lead"] in (sender, "0") else None
+            baseline = self._baselines.get(sender)
+            if baseline is None or baseline.position != position:
+                self._baselines[sender] = _Baseline(position, now, byte_count)
+            elif (
+                byte_count - baseline.received_bytes >= MIN_DUPLICATE_BYTES
+                and now - baseline.started_at >= MIN_DUPLICATE_DURATION_S
+            ):
+                senders.append(sender)
+                del self._baselines[sender]
+        return senders
+
+
+def _needs_detection(state: SupervisorState) -> bool:
+    """A leader without a quorum commits nothing, and may need this member. Behind a slow link its status is unknown."""
     statuses, index = state.list_statuses(), state.reads.leader_index
-    if index is None or index >= len(statuses) or ((status := statuses[index]) and not status.has_quorum):
-        return None
-    return index
+    if index is None or index == state.settings.node_index or index >= len(statuses):
+        return False
+    return (status := statuses[index]) is None or status.has_quorum
 
 
 async def drop_duplicate_appends(state: SupervisorState, gateway: EtcdGateway) -> NoReturn:
-    """The evidence is a member without a quorum that receives appends from a serving leader, and commits none."""
-    position, started_at, initial_bytes = None, 0.0, 0.0
+    detector, stalled_at = DuplicateDetector(), -math.inf
     while True:
         await wait_for_tick(IDLE_POLL_INTERVAL_S)
-        if state.member.has_quorum or (leader_index := _find_serving_leader(state)) is None:
-            position = None
+        if not state.member.has_quorum:
+            stalled_at = time.monotonic()
+        if time.monotonic() - stalled_at > FAILOVER_S or not _needs_detection(state):
+            detector = DuplicateDetector()
             continue
-        endpoint = Endpoint(f"the etcd of node {leader_index}", state.node_set.nodes[leader_index].etcd_peer_url)
         with suppress(UnavailableError):
-            counts = dict(_RECEIVED_BYTES_PATTERN.findall(await gateway.fetch_metrics()))
-            raft_state = await gateway.fetch_raft_state()  # Its commit index does not wait for a slow disk.
-            received_bytes = float(counts.get(raft_state["lead"], 0))
-            if position != (position := (raft_state["lead"], raft_state["commit"])):
-                started_at, initial_bytes = time.monotonic(), received_bytes
-            elif (
-                received_bytes - initial_bytes >= MIN_DUPLICATE_BYTES
-                and time.monotonic() - started_at >= MIN_DUPLICATE_DURATION_S
-            ):
-                position = None
-                await reset_append_stream(state.session, endpoint, await gateway.fetch_member_status())
-                log.warning("etcd_append_stream_reset", duplicate_bytes=int(received_bytes - initial_bytes))
+            counts = {
+                name: float(text) for name, text in _RECEIVED_BYTES_PATTERN.findall(await gateway.fetch_metrics())
+            }
+            if senders := detector.list_senders(await gateway.fetch_raft_state(), counts, time.monotonic()):
+                status = await gateway.fetch_member_status()
+                for member in await list_members(gateway):
+                    if f"{int(member.member_id):x}" in senders:
+                        endpoint = Endpoint(member.peer_url, member.peer_url)
+                        await reset_append_stream(state.session, endpoint, status, int(member.member_id))
+                        log.warning("etcd_append_stream_reset", peer_url=member.peer_url)

@@ -10,6 +10,7 @@ import aiohttp
 from coframe.node.etcd.protobuf import encode_fields
 from coframe.node.rpc import Endpoint
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.congestion import reset_connection
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, Reply
 
 TIMEOUT_NOW_MESSAGE_TYPE = 14
@@ -18,7 +19,7 @@ TIMEOUT_NOW_MESSAGE_TYPE = 14
 async def _send_request(
     session: aiohttp.ClientSession, endpoint: Endpoint, status: Reply, target_id: int, path: str, body: bytes | None
 ) -> None:
-    """``status`` is the own member's reply to ``maintenance/status``. The connection is closed after the headers."""
+    """``status`` is the own member's reply to ``maintenance/status``. A stream is closed after its headers."""
     headers = {
         "X-Etcd-Cluster-ID": f"{int(status['header']['cluster_id']):x}",
         "X-Server-Version": status["version"],
@@ -30,7 +31,9 @@ async def _send_request(
             asyncio.timeout(OPERATION_TIMEOUT_S),
             session.request(method, url, data=body, headers=headers, server_hostname=host) as response,
         ):
-            response.close()
+            # An orderly close of TLS would keep reading the stream, which the leader would then keep using.
+            if response.connection is not None and response.connection.transport is not None:
+                reset_connection(response.connection.transport)
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{endpoint.name} did not answer {path}: {error!r}") from error
     if not response.ok:
@@ -47,7 +50,7 @@ async def force_election(session: aiohttp.ClientSession, own_endpoint: Endpoint,
     await _send_request(session, own_endpoint, status, member_id, "/raft", message)
 
 
-async def reset_append_stream(session: aiohttp.ClientSession, leader_endpoint: Endpoint, status: Reply) -> None:
-    """Replace the own member's stream from the leader, which then drops its queue. The member connects again."""
+async def reset_append_stream(session: aiohttp.ClientSession, endpoint: Endpoint, status: Reply, peer_id: int) -> None:
+    """Replace the own member's stream from ``peer_id``, which then drops its queue. The member connects again."""
     path = f"/raft/stream/msgapp/{int(status['header']['member_id']):x}"
-    await _send_request(session, leader_endpoint, status, int(status.get("leader", 0)), path, None)
+    await _send_request(session, endpoint, status, peer_id, path, None)
