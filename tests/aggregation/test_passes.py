@@ -15,7 +15,7 @@ from coframe.aggregation.partial_sum import (
     split_export,
     split_stripes,
 )
-from coframe.aggregation.threads import SEGMENT_LENGTH
+from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads
 from coframe.aggregation.update import OuterStep
 from coframe.aggregation.validation import compute_errors
 from coframe.formats.version2.block_update import BlockCodec
@@ -45,24 +45,33 @@ def create_sum(values):
 def test_norm_is_exact_beyond_64_bits():
     values = np.full(100_000, 2 * MASTER_LIMIT, np.int32)
     squared_norm = 100_000 * (2 * MASTER_LIMIT) ** 2
-    assert _native.measure_values(DeltaLayer(values), values // 2) == (
-        2 * MASTER_LIMIT,
-        squared_norm,
-        squared_norm // 2,
-    )
-    assert _native.measure_values(DeltaLayer(values), -values // 2)[2] == -squared_norm // 2
+    assert _native.measure_values([(DeltaLayer(values), values // 2), (DeltaLayer(values), -values // 2)]) == [
+        (2 * MASTER_LIMIT, squared_norm, squared_norm // 2),
+        (2 * MASTER_LIMIT, squared_norm, -squared_norm // 2),
+    ]
 
 
 def test_norm_of_codes_is_exact_beyond_32_bits():
-    assert _native.measure_codes(np.full(300_001, -128, np.int8)) == (128, 300_001 * 128**2)
-    assert _native.measure_codes(np.array([-3, 0, 5], np.int8)) == (5, 34)
+    deltas = DeltaLayer(np.full(300_001, -128, np.int8)), DeltaLayer(np.array([-3, 0, 5], np.int8), 100_000)
+    assert _native.measure_values([(delta, None) for delta in deltas]) == [
+        (128, 300_001 * 128**2, None),
+        (500_000, 34 * 100_000**2, None),
+    ]
+
+
+def test_batch_with_one_invalid_call_runs_none_and_releases_its_buffers():
+    base, output = np.ones(4, np.int32), bytearray(16)
+    with pytest.raises(ValueError, match="parse_value_addition requires"):
+        _native.add_values([(base, DeltaLayer(base), 9, output), (base[:3], DeltaLayer(base), 9, output)])
+    output.append(0)  # Raises BufferError while a view is held.
+    assert not any(output)
 
 
 @pytest.mark.parametrize("dtype", [np.int8, np.int32])
 def test_added_values_and_gathered_terms_match_numpy(dtype):
     base, codes = generate_values(0, 2**20), generate_values(1, 127).astype(dtype)
     delta, values = DeltaLayer(codes, 9000 if dtype == np.int8 else 1), np.empty_like(base)
-    _native.add_values(base, delta, 2**19, values)
+    _native.add_values([(base, delta, 2**19, values)])
     assert np.array_equal(values, (base + delta.decode_values()).clip(-(2**19), 2**19))
     indices, factors, sums = np.arange(3, 903, 10), np.arange(-45, 45) << 20, np.zeros(9, np.int64)
     _native.add_terms(sums, 11, delta, indices, factors)
@@ -74,7 +83,7 @@ def test_added_values_and_gathered_terms_match_numpy(dtype):
 
 def test_magnitude_of_the_most_negative_value():
     values = np.array([5, -(2**31)], np.int32)
-    assert _native.measure_values(DeltaLayer(values), values)[0] == 2**31
+    assert _native.measure_values([(DeltaLayer(values), values)])[0][0] == 2**31
 
 
 @pytest.mark.parametrize("factor", [0, 1, 3001, 200 * 60_000, 2**24])
@@ -225,3 +234,10 @@ def test_keyed_checksum_is_linear_and_detects_errors_that_cancel_modulo_32_bits(
         damaged.add_exports(exports)
         damaged.get_sums(stripe)[indices] ^= np.int32(-(2**31))
         assert damaged.compute_keyed_checksum(key) != expected
+
+
+def test_concurrent_additions_lose_no_value():
+    delta = np.resize(generate_values(0, 1000), SEGMENT_LENGTH + 300)
+    partial_sum, contribution = PartialSum(len(delta)), Contribution([DeltaLayer(delta)], 1, 0, 7)
+    map_in_threads(lambda _: add_contribution(contribution, partial_sum), range(200), 8)
+    assert np.array_equal(partial_sum.get_sums(Stripe(0, len(delta)))[: len(delta)], 200 * delta)

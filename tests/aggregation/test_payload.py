@@ -1,15 +1,19 @@
 """The compact payload and its rounding, against docs/formats/payload.md."""
 
 import struct
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.huffman import decode_section, encode_section
+from coframe.aggregation import _native as aggregation_native
+from coframe.aggregation.huffman import decode_sections, encode_section
 from coframe.aggregation.payload import build_payload, get_delta_offset, get_payload_size, parse_payload
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
+from coframe.alignment import _native as alignment_native
 from coframe.formats.loading import create_round_context
+from coframe.model import _native as model_native
 from coframe.model.layout import get_layer_offsets
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.rounding import get_rounding_errors, get_rounding_grid, round_cells
@@ -45,7 +49,7 @@ def decode_reference(section, symbol_count):
 def decode_native(section, symbol_count):
     symbols = np.empty(symbol_count, np.uint8)
     try:
-        decode_section(memoryview(section), symbols)
+        next(decode_sections(memoryview(section), [symbols]))
     except RefusalError:
         return None
     return symbols.tolist()
@@ -143,3 +147,25 @@ def test_malformed_payloads_are_refused(compact):
         with pytest.raises(RefusalError, match=message) as refusal:
             parse_payload(config.model, malformed, config.recipe)
         assert refusal.value.reason == reason
+
+
+def test_gates_make_one_native_call_for_each_pass_over_all_layers(compact, sources, monkeypatch):
+    """Each long call ends in a wait for the GIL, which limits the cores that a node's evaluations can use."""
+    config, base = compact.config, compact.base_weights
+    transitions = sources[0].sample_transitions(config.recipe.local_steps * BATCH_SIZE, b"")
+    payload = build_payload(
+        config, compact.assets, IDENTITY, base, train(config.model, config.recipe, base, transitions) - base
+    )
+    expected_counts = {
+        (aggregation_native, "decode_sections"): 1,
+        (aggregation_native, "measure_values"): 2,
+        (aggregation_native, "add_values"): 2,
+        (aggregation_native, "add_contributions"): 1,
+        (alignment_native, "rotate_vectors"): 1,
+        (model_native, "run_program"): 4,
+    }
+    spies = {key: Mock(wraps=getattr(*key)) for key in expected_counts}
+    for key, spy in spies.items():
+        monkeypatch.setattr(*key, spy)
+    assert compact.evaluate_without_audit(payload, compact.create_partial_sum()).refusal is None
+    assert {key: spy.call_count for key, spy in spies.items()} == expected_counts

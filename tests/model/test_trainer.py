@@ -189,6 +189,17 @@ def test_training_predicts_unseen_warehouses_better_than_copying():
     assert np.square(predicted - changes).sum() < 0.8 * np.square(changes).sum()
 
 
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_steps_in_one_program_equal_single_predictions(thread_count):
+    weights, transitions = initialize_weights(SMALL, 0), derive_transitions(SMALL, 10)
+    step_actions = [transitions.actions[:row_count] for row_count in (600, 300, 300, 7)]
+    single, combined = Network(SMALL, weights), Network(SMALL, weights, thread_count)
+    latents = single.encode(transitions.current[:600])
+    for actions, actual in zip(step_actions, combined.predict_steps(latents, step_actions), strict=True):
+        latents = single.predict(latents[: len(actions)], actions)
+        assert np.array_equal(actual, latents)
+
+
 def test_too_few_transitions_are_refused():
     with pytest.raises(ShapeError, match=r"\(64, 256\), expected \(128, 256\)"):
         train(SMALL, Recipe(2), initialize_weights(SMALL, 0), derive_transitions(SMALL, 1))

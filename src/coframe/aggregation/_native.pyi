@@ -1,23 +1,27 @@
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.update import OuterStep
-from coframe.model.rounding import Codes, DeltaLayer
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 
 _Values = NDArray[np.int32]
 
-def measure_values(delta: DeltaLayer, weights: _Values, /) -> tuple[int, int, int]:
-    """Return the largest magnitude, the sum of squares, and the dot product with ``weights``.
+# A function with the parameter ``calls`` runs once for each tuple of arguments, and releases the GIL at most once.
 
-    Both sums are exact if that magnitude is below 2**28.
+class Lock: ...
+
+def create_lock() -> Lock: ...
+def measure_values(calls: Sequence[tuple[DeltaLayer, _Values | None]], /) -> list[tuple[int, int, int | None]]:
+    """For a delta and weights, return the largest magnitude, the sum of squares, and the dot product.
+
+    Both sums are exact if that magnitude is below 2**28. For int8 codes, the weights and the product may be None.
     """
 
-def measure_codes(codes: Codes, /) -> tuple[int, int]:
-    """Return the largest magnitude and the sum of squares of int8 ``codes``."""
-
-def add_values(base: _Values, delta: DeltaLayer, limit: int, out: _Values, /) -> None:
-    """Write ``base + delta`` to ``out``, clamped to ``limit`` in magnitude. int32 codes may have any step."""
+def add_values(calls: Sequence[tuple[_Values, DeltaLayer, int, _Values]], /) -> list[None]:
+    """For base, delta, limit and out, write ``base + delta`` to ``out``, clamped. int32 codes may have any step."""
 
 def add_terms(
     sums: NDArray[np.int64],
@@ -29,15 +33,27 @@ def add_terms(
 ) -> None:
     """Add ``delta.flat[indices[i]] * factors[i]`` to ``sums[(first_term + i) % len(sums)]``."""
 
-def add_contribution(
-    sums: _Values, delta: DeltaLayer, offset: int, factor: int, shift: int, key: int, sign: int, /
-) -> int:
-    """Return the checksum of ``delta * factor / 2**shift``, clamped. Add it to ``sums`` unless empty."""
+def add_contributions(
+    calls: Sequence[tuple[_Values, Lock | None, DeltaLayer, int, int, int, int, int]], /
+) -> list[int]:
+    """For sums, lock, delta, offset, factor, shift, key and sign, return the checksum of ``delta * factor / 2**shift``.
+
+    Add it, clamped, to ``sums`` unless empty, while holding ``lock``.
+    """
 
 def add_chunks(
-    sums: _Values, chunks: Bytes, count: int, offset: int, factor: int, shift: int, key: int, sign: int, /
+    sums: _Values,
+    lock: Lock | None,
+    chunks: Bytes,
+    count: int,
+    offset: int,
+    factor: int,
+    shift: int,
+    key: int,
+    sign: int,
+    /,
 ) -> int:
-    """As ``add_contribution``, for the chunks of ``count`` weights of an update. Return -1 if they are malformed."""
+    """As ``add_contributions``, for the chunks of ``count`` weights of an update. Return -1 if they are malformed."""
 
 def compute_bilinear_form(row_factors: NDArray[np.int64], sums: _Values, column_factors: NDArray[np.int64], /) -> int:
     """Return ``row_factors @ sums @ column_factors`` modulo 2**64, where ``sums`` has a row for each block."""
@@ -68,8 +84,8 @@ def apply_chunks(base: _Values, chunks: Bytes, limit: int, weights: _Values, /) 
     """Return the squared norm of the update, or -1 if ``chunks`` is malformed."""
 
 def encode_section(symbols: NDArray[np.uint8], /) -> bytes: ...
-def decode_section(section: Bytes, symbols: NDArray[np.uint8], /) -> bool:
-    """Fill ``symbols``. Return whether ``section`` has a complete code, and each stream exactly the needed size."""
+def decode_sections(calls: Sequence[tuple[Bytes, NDArray[np.uint8]]], /) -> list[bool]:
+    """Fill the symbols. Return whether the section has a complete code, and each stream exactly the needed size."""
 
 def sum_products(left: _Values, right: _Values, /) -> int: ...
 def subtract_changes(

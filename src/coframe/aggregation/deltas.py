@@ -1,7 +1,7 @@
 """The passes over one delta that the gates need: its range, its alignment, its norm and its networks."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -13,7 +13,7 @@ from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network, embed_probes
 from coframe.aggregation.payload import Payload
-from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
+from coframe.aggregation.threads import SEGMENT_LENGTH, run_calls, split_segments
 from coframe.alignment.frames import fold_layers, list_frame_layers
 from coframe.alignment.procrustes import (
     Alignment,
@@ -49,17 +49,17 @@ class Extent(NamedTuple):
     dot_product: int | None  # With the base weights. None for int8 codes, whose pass does not read the weights.
 
 
-def _measure_delta(delta: DeltaLayer, base: NDArray[np.int32]) -> Extent:
-    if delta.codes.dtype == np.int8:
-        magnitude, squared_norm = _native.measure_codes(delta.codes)
-        return Extent(magnitude * delta.step, squared_norm * delta.step**2, None)
-    return Extent(*_native.measure_values(delta, base))
+def _measure_deltas(pairs: Sequence[tuple[DeltaLayer, NDArray[np.int32]]], thread_count: int = 1) -> list[Extent]:
+    """Each of ``pairs`` is a delta and its base weights."""
+    calls = [(delta, None if delta.codes.dtype == np.int8 else base) for delta, base in pairs]
+    return [Extent(*values) for values in run_calls(_native.measure_values, calls, thread_count)]
 
 
-def _add_values(base: NDArray[np.int32], delta: DeltaLayer, limit: int) -> NDArray[np.int32]:
-    values = np.empty_like(base)
-    _native.add_values(base, delta, limit, values)
-    return values
+def _add_layers(layers: Layers, deltas: Mapping[int, DeltaLayer], limit: int) -> list[NDArray[np.int32]]:
+    """Return ``layers`` plus ``deltas``, which are by layer index. A layer without one is not copied."""
+    results = [np.empty_like(layer) if index in deltas else layer for index, layer in enumerate(layers)]
+    _native.add_values([(layers[index], delta, limit, results[index]) for index, delta in deltas.items()])
+    return results
 
 
 def _merge_extents(left: Extent, right: Extent) -> Extent:
@@ -77,7 +77,7 @@ class DeltaAligner:
         self._prior_shift = config.gates.frame_prior_shift
         self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
         self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
-        self.base_squared_norm = _measure_delta(DeltaLayer(base_weights), base_weights).squared_norm
+        self.base_squared_norm = _measure_deltas([(DeltaLayer(base_weights), base_weights)])[0].squared_norm
         self.base_embeddings = embed_probes(config.model, assets.probes, self._base_layers)
 
     def compute_start_layers(self, payload: Payload) -> Layers:
@@ -95,22 +95,23 @@ class DeltaAligner:
         """
         prior = None if self._prior_shift is UNSET else payload.frame.T
         alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings, prior, self._prior_shift or 0)
-        layers, trained = list(payload.delta_layers), list(start_layers)
-        for index in list_frame_layers(self._model):
-            trained[index] = _add_values(trained[index], layers[index], MASTER_LIMIT)
+        layers, indices = list(payload.delta_layers), list_frame_layers(self._model)
+        trained = _add_layers(start_layers, {index: layers[index] for index in indices}, MASTER_LIMIT)
         if self._is_aligned:
             trained = fold_layers(self._model, trained, alignment.rotation)
-        for index in list_frame_layers(self._model):
-            layers[index] = DeltaLayer(
-                _add_values(trained[index], DeltaLayer(self._base_layers[index], -1), _INT32_LIMIT)
-            )
+        negated_base = {index: DeltaLayer(self._base_layers[index], -1) for index in indices}
+        differences = _add_layers(trained, negated_base, _INT32_LIMIT)
+        for index in indices:
+            layers[index] = DeltaLayer(differences[index])
         return alignment, layers
 
     def measure_aligned_delta(self, payload: Payload, start_layers: Layers, extents: list[Extent]) -> AlignedDelta:
         """Align the delta. ``extents`` is the result of ``check_range``."""
         alignment, layers = self.align_delta(payload, start_layers)
-        for index in list_frame_layers(self._model):
-            extents[index] = _measure_delta(layers[index], self._base_layers[index])
+        indices = list_frame_layers(self._model)
+        frame_extents = _measure_deltas([(layers[index], self._base_layers[index]) for index in indices])
+        for index, extent in zip(indices, frame_extents, strict=True):
+            extents[index] = extent
         norm = math.isqrt(sum(extent.squared_norm for extent in extents))
         return AlignedDelta(alignment, layers, norm, [extent.dot_product for extent in extents])
 
@@ -120,18 +121,17 @@ class DeltaAligner:
         for index, (layer, product) in enumerate(zip(aligned.layers, aligned.dot_products, strict=True)):
             if index in code_products:
                 product = layer.step * sum(code_products[index].ravel().tolist())
-            products.append(_native.measure_values(layer, self._base_layers[index])[2] if product is None else product)
+            elif product is None:
+                ((_, _, product),) = _native.measure_values([(layer, self._base_layers[index])])
+            products.append(product or 0)
         return Products(*(sum(max(sign * product, 0) for product in products) for sign in (1, -1)))
 
     def check_range(self, payload: Payload, thread_count: int) -> list[Extent]:
         """Return the extent of each layer of the delta. The range check makes its sums exact."""
-
-        def measure_segment(segment: Segment) -> Extent:
-            return _measure_delta(segment.delta, self._base_weights[segment.indices])
-
         segments = split_segments(payload.delta_layers, SEGMENT_LENGTH if thread_count > 1 else len(payload.delta))
         extents = [Extent(0, 0, 0)] * len(self._base_layers)
-        for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
+        pairs = [(segment.delta, self._base_weights[segment.indices]) for segment in segments]
+        for segment, extent in zip(segments, _measure_deltas(pairs, thread_count), strict=True):
             extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
         for index, (extent, limit) in enumerate(zip(extents, self._delta_limits, strict=True)):
             if extent.magnitude > limit:

@@ -5,11 +5,14 @@ to the decoder's version and the CPU, and are slower on these few symbols (``jou
 """
 
 import struct
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
+from coframe.aggregation.threads import run_calls
 from coframe.protocol.errors import Reason, RefusalError
 
 SYMBOL_COUNT, MAX_CODEWORD_LENGTH, STREAM_COUNT = 256, 11, 4
@@ -32,12 +35,24 @@ def split_section(data: memoryview) -> tuple[memoryview, memoryview]:
     return data[:end], data[end:]
 
 
-def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryview]:
-    """Fill ``symbols`` from the first section of ``data``. Return the symbols with codewords, and the other bytes."""
-    section, remainder = split_section(data)
-    if not _native.decode_section(section, symbols):
-        raise _create_refusal(f"is not a prefix coding of {symbols.size} symbols")
-    return np.flatnonzero(np.frombuffer(section, np.uint8, SYMBOL_COUNT)).astype(np.uint8), remainder
+def decode_sections(
+    data: memoryview, outputs: Sequence[Symbols], thread_count: int = 1
+) -> Iterator[tuple[Symbols, memoryview]]:
+    """Fill ``outputs`` from the sections of ``data``. For each, yield the symbols with codewords, and the later bytes.
+
+    The iteration raises ``RefusalError`` when it reaches a malformed section.
+    """
+    calls, remainder = [], data
+    with suppress(RefusalError):  # The second loop raises it again, after the earlier sections.
+        for symbols in outputs:
+            section, remainder = split_section(remainder)
+            calls.append((section, symbols))
+    validities = run_calls(_native.decode_sections, calls, thread_count)
+    for index, symbols in enumerate(outputs):
+        section, data = split_section(data)
+        if not validities[index]:
+            raise _create_refusal(f"is not a prefix coding of {symbols.size} symbols")
+        yield np.flatnonzero(np.frombuffer(section, np.uint8, SYMBOL_COUNT)).astype(np.uint8), data
 
 
 def _create_refusal(detail: str) -> RefusalError:

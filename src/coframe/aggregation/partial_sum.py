@@ -1,9 +1,7 @@
 """Order-independent sums of weighted deltas, and their exchange between nodes."""
 
 import struct
-import threading
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -11,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
-from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
+from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads, run_calls, split_segments
 from coframe.aggregation.update import UpdatePart
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.buffers import allocate_buffer
@@ -87,7 +85,7 @@ class PartialSum:
     def __init__(self, parameter_count: int) -> None:
         self.parameter_count = parameter_count
         self._sums = np.frombuffer(allocate_buffer(4 * get_block_count(parameter_count) * BLOCK_LENGTH), np.int32)
-        self._segment_locks = [threading.Lock() for _ in range(0, parameter_count, SEGMENT_LENGTH)]
+        self._segment_locks = [_native.create_lock() for _ in range(0, parameter_count, SEGMENT_LENGTH)]
         self.clear()  # Touches every page now, before the round's traffic.
 
     def clear(self) -> None:
@@ -117,11 +115,9 @@ class PartialSum:
         """For the fault ``wrong_sum``. The error is too small for the result's check to notice."""
         self._sums[::BLOCK_LENGTH] += 1 << 8
 
-    @contextmanager
-    def lock_segment(self, indices: slice) -> Iterator[NDArray[np.int32]]:
-        """Lend the sums at ``indices``, which do not cross a multiple of ``SEGMENT_LENGTH``."""
-        with self._segment_locks[indices.start // SEGMENT_LENGTH]:
-            yield self._sums[indices]
+    def get_segment(self, indices: slice) -> "tuple[NDArray[np.int32], _native.Lock]":
+        """Return the sums at ``indices``, which do not cross a multiple of ``SEGMENT_LENGTH``, and their lock."""
+        return self._sums[indices], self._segment_locks[indices.start // SEGMENT_LENGTH]
 
     def get_sums(self, stripe: Stripe) -> NDArray[np.int32]:
         """Return a view of whole blocks. No addition may be running."""
@@ -140,18 +136,17 @@ class PartialSum:
         return output[:size]
 
 
-def _lock_segment(partial_sum: PartialSum | None, indices: slice) -> AbstractContextManager[NDArray[np.int32]]:
-    return nullcontext(_NO_SUMS) if partial_sum is None else partial_sum.lock_segment(indices)
+def _get_segment(partial_sum: PartialSum | None, indices: slice) -> "tuple[NDArray[np.int32], _native.Lock | None]":
+    return (_NO_SUMS, None) if partial_sum is None else partial_sum.get_segment(indices)
 
 
 def add_contribution(contribution: Contribution, partial_sum: PartialSum | None, thread_count: int = 1) -> int:
     """Return the checksum of ``contribution``, and add it to ``partial_sum`` in the same pass."""
-
-    def add_segment(segment: Segment) -> int:
-        with _lock_segment(partial_sum, segment.indices) as sums:
-            return _native.add_contribution(sums, segment.delta, segment.offset, *contribution[1:])
-
-    return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
+    calls = [
+        (*_get_segment(partial_sum, segment.indices), segment.delta, segment.offset, *contribution[1:])
+        for segment in split_segments(contribution.layers)
+    ]
+    return sum(run_calls(_native.add_contributions, calls, thread_count)) % CHECKSUM_MODULUS
 
 
 def add_update(
@@ -161,8 +156,9 @@ def add_update(
 
     def add_part(part: UpdatePart) -> int:
         start, count = part.indices.start, part.indices.stop - part.indices.start
-        with _lock_segment(partial_sum, part.indices) as sums:
-            checksum = _native.add_chunks(sums, part.chunks, count, start, *contribution[1:])
+        checksum = _native.add_chunks(
+            *_get_segment(partial_sum, part.indices), part.chunks, count, start, *contribution[1:]
+        )
         if checksum < 0:
             raise IntegrityError(f"the update has no valid chunks for {count} weights from index {start}")
         return checksum
@@ -176,7 +172,8 @@ def add_contribution_part(contribution: Contribution, part: Stripe, sums: NDArra
     for codes, step in contribution.layers:
         if (start := max(part.start, offset)) < (end := min(part.end, offset + codes.size)):
             delta = DeltaLayer(codes.reshape(-1)[start - offset : end - offset], step)
-            _native.add_contribution(sums[start - part.start : end - part.start], delta, start, *contribution[1:])
+            layer_sums = sums[start - part.start : end - part.start]
+            _native.add_contributions([(layer_sums, None, delta, start, *contribution[1:])])
         offset += codes.size
 
 

@@ -1,16 +1,15 @@
 """The blob that a site uploads: a header, its starting frame, its probe embeddings and its delta."""
 
 import struct
-from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
-from coframe.aggregation.huffman import decode_section, encode_section, split_section
+from coframe.aggregation.huffman import decode_sections, encode_section
 from coframe.aggregation.networks import embed_probes
-from coframe.aggregation.threads import map_in_threads, split_segments
+from coframe.aggregation.threads import split_segments
 from coframe.alignment import Rotation
 from coframe.model.layout import get_layer_offsets, get_parameter_count, split_layers
 from coframe.model.rounding import Codes, DeltaLayer, compute_codes, get_rounding_grid, split_delta
@@ -124,18 +123,11 @@ def _round_delta(model: ModelConfig, recipe: Recipe, delta: NDArray[np.int32]) -
 def _decode_codes(model: ModelConfig, recipe: Recipe, data: memoryview, thread_count: int) -> NDArray[np.int8]:
     """The refusal is that of the first malformed layer, for any ``thread_count``."""
     codes = np.frombuffer(allocate_buffer(get_parameter_count(model)), np.int8)
-    layers, code_limits, sections = split_layers(model, codes), get_rounding_grid(model, recipe).code_limits, []
-    for _ in layers:
-        sections.append(data)
-        with suppress(RefusalError):  # ``decode_layer`` raises it again, after the earlier layers.
-            _, data = split_section(data)
-
-    def decode_layer(index: int) -> None:
-        symbols, _ = decode_section(sections[index], layers[index].view(np.uint8))
-        if (magnitude := max(map(abs, symbols.view(np.int8).tolist()))) > (limit := code_limits[index]):
+    sections = decode_sections(data, split_layers(model, codes.view(np.uint8)), thread_count)
+    for index, limit in enumerate(get_rounding_grid(model, recipe).code_limits):
+        symbols, data = next(sections)
+        if (magnitude := max(map(abs, symbols.view(np.int8).tolist()))) > limit:
             raise RefusalError(Reason.OUT_OF_RANGE, f"a code of layer {index} has magnitude {magnitude}, limit {limit}")
-
-    map_in_threads(decode_layer, range(len(layers)), thread_count)
     if data:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {len(data)} bytes after its last layer, expected 0")
     return codes

@@ -45,3 +45,12 @@ def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item],
     with ThreadPoolExecutor(thread_count) as executor:
         futures = [executor.submit(copy_context().run, function, item) for item in items]
         return [future.result() for future in futures]
+
+
+def run_calls(
+    run_batch: Callable[[Sequence[_Item]], list[_Result]], calls: Sequence[_Item], thread_count: int
+) -> list[_Result]:
+    """One thread passes all ``calls`` to ``run_batch`` at once, and so waits for the GIL only once."""
+    if thread_count <= 1:
+        return run_batch(calls)
+    return map_in_threads(lambda call: run_batch([call])[0], calls, thread_count)

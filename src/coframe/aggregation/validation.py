@@ -156,10 +156,7 @@ def measure_network(network: Network, sample: ValidationSample, measures_shuffle
     else:
         targets = _map_blocks(network.encode, targets)
         current = targets[0]
-    predicted = network.predict(current, sample.first_actions)
-    rollout = predicted[: len(sample.final_frames)]
-    for actions in sample.later_actions:
-        rollout = network.predict(rollout, actions)
+    predicted, *_, rollout = network.predict_steps(current, [sample.first_actions, *sample.later_actions])
     estimates = [current, predicted, rollout]
     if measures_shuffled:  # The transitions are independent draws, so a neighbor's action is a random one.
         estimates.append(network.predict(current, np.roll(sample.first_actions, 1, axis=0)))

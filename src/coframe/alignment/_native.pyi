@@ -1,3 +1,5 @@
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,7 +12,8 @@ def measure_orthogonality_error(matrix: _Matrix, width: int, /) -> int: ...
 def iterate_newton_schulz(estimate: _Matrix, width: int, doubling_count: int, refinement_count: int, /) -> None:
     """Apply X(2I - X^T X) ``doubling_count`` times, then X(3I - X^T X)/2 ``refinement_count`` times, in place."""
 
-def rotate_vectors(
-    values: _Matrix, rotation: _Matrix, width: int, is_transposed: bool, limit: int, out: _Matrix, /
-) -> None:
-    """Write ``values @ rotation`` to ``out``, or ``rotation.T @ values`` if ``is_transposed``: Q24, then clamped."""
+def rotate_vectors(calls: Sequence[tuple[_Matrix, _Matrix, int, bool, int, _Matrix]], /) -> list[None]:
+    """Each call has values, rotation, width, is_transposed, limit and out. The calls run in order.
+
+    Write ``values @ rotation`` to ``out``, or ``rotation.T @ values`` if ``is_transposed``: Q24, then clamped.
+    """

@@ -36,15 +36,18 @@ def fold_layers(
     rotation = np.ascontiguousarray(rotation, np.int32)
     if rotation.tobytes() == get_identity(width).tobytes():
         return folded
+    calls = []
     for layer in list_layers(model):
         if layer.reads_latent:
             source = np.ascontiguousarray(folded[layer.index], np.int32)
-            folded[layer.index] = rotated = source.copy()
-            _native.rotate_vectors(source[:width], rotation, width, True, MASTER_LIMIT, rotated[:width])
+            folded[layer.index] = rotated = np.empty_like(source)
+            rotated[width:] = source[width:]
+            calls.append((source[:width], rotation, width, True, MASTER_LIMIT, rotated[:width]))
         if layer.writes_latent:
             source = np.ascontiguousarray(folded[layer.index], np.int32)
             folded[layer.index] = rotated = np.empty_like(source)
-            _native.rotate_vectors(source, rotation, width, False, MASTER_LIMIT, rotated)
+            calls.append((source, rotation, width, False, MASTER_LIMIT, rotated))
+    _native.rotate_vectors(calls)
     return folded
 
 

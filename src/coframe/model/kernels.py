@@ -1,6 +1,8 @@
 """Exact int16 matrix multiplication with int32 accumulators that wrap modulo 2**32."""
 
 import math
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 from typing import TypeVar
 
 import numpy as np
@@ -41,11 +43,14 @@ def allocate_left_operand(row_count: int, width: int, has_bias: bool) -> Int16Ar
     return operand
 
 
-def allocate_layer_inputs(row_count: int, width: int) -> Int16Array:
-    """Return the inputs operand of APPLY_LAYER: `width` columns for the caller to fill, and BIAS_INPUT."""
-    inputs = allocate_recycled((row_count, width + 2))[:, : width + 1]
-    inputs[:, width] = BIAS_INPUT
-    return inputs
+def allocate_layer_inputs(row_count: int, widths: Sequence[int]) -> list[Int16Array]:
+    """Return an inputs operand of APPLY_LAYER for each of `widths`: that many columns to fill, and BIAS_INPUT."""
+    bounds = [0, *accumulate(width + 2 for width in widths)]
+    buffer = allocate_recycled((row_count, bounds[-1]))
+    operands = [buffer[:, start : end - 1] for start, end in pairwise(bounds)]
+    for inputs in operands:
+        inputs[:, -1] = BIAS_INPUT
+    return operands
 
 
 def allocate_layer_scratch(input_count: int, batch_size: int = MAXIMUM_BATCH_SIZE) -> Int16Array:

@@ -34,8 +34,8 @@ def get_output_minimum(layer: Layer) -> int:
 class Network:
     """The encoder, predictor and decoder. Use one instance per thread.
 
-    Each `encode` or `decode` call reads its weights again, so pass it all rows at once. A rollout needs a `predict`
-    call for each step, so the first one keeps the predictor's packed weights.
+    Each `encode` or `decode` call reads its weights again, so pass it all rows at once. A rollout reads the predictor
+    in each step, so the first one keeps its packed weights.
     """
 
     def __init__(self, model: ModelConfig, weights: Weights | None = None, thread_count: int = 1) -> None:
@@ -86,9 +86,18 @@ class Network:
 
     def predict(self, latents: Int16Array, actions: Int16Array) -> Int16Array:
         """Map latents [..., latent] and action features [..., action feature] to the next latents."""
-        check_shape("latents", latents, (*latents.shape[:-1], self.model.get_latent_width()))
-        check_shape("actions", actions, (*latents.shape[:-1], self.model.action_feature_width))
+        self._check_predictor_inputs(latents, actions)
         return self._run_layers("predictor", latents, actions)
+
+    def predict_steps(self, latents: Int16Array, step_actions: Sequence[Int16Array]) -> list[Int16Array]:
+        """Return the latents [row, latent] after each step. A step with fewer actions continues the first rows."""
+        instructions: list[Instruction] = []
+        steps = [latents]
+        for actions in step_actions:
+            self._check_predictor_inputs(latents := steps[-1][: len(actions)], actions)
+            steps.append(self._compile_layers(instructions, "predictor", latents, actions))
+        Program(instructions, self.thread_count).run()
+        return steps[1:]
 
     def decode(self, latents: Int16Array) -> Int16Array:
         """Map latents [..., latent] to frame features [..., feature].
@@ -99,6 +108,10 @@ class Network:
             raise CoframeError("the model has no decoder, expected 'reconstruction' in its loss_terms")
         check_shape("latents", latents, (*latents.shape[:-1], self.model.get_latent_width()))
         return self._run_layers("decoder", latents)
+
+    def _check_predictor_inputs(self, latents: Int16Array, actions: Int16Array) -> None:
+        check_shape("latents", latents, (*latents.shape[:-1], self.model.get_latent_width()))
+        check_shape("actions", actions, (*latents.shape[:-1], self.model.action_feature_width))
 
     def _split_weights(self, weights: Weights) -> list[Int32Array]:
         layers = split_layers(self.model, weights) if isinstance(weights, np.ndarray) else weights
@@ -114,7 +127,14 @@ class Network:
         return layers
 
     def _run_layers(self, part: Part, *inputs: Int16Array) -> Int16Array:
-        """The columns of the first layer's input are those of all `inputs`."""
+        """Everything is in one program, because each NumPy call would pass the GIL to another thread."""
+        instructions: list[Instruction] = []
+        outputs = self._compile_layers(instructions, part, *inputs)
+        Program(instructions, self.thread_count).run()
+        return outputs
+
+    def _compile_layers(self, instructions: list[Instruction], part: Part, *inputs: Int16Array) -> Int16Array:
+        """Extend `instructions`, and return the array that they fill. The first layer reads all `inputs`' columns."""
         if not self._sources:
             raise CoframeError("the network has no weights, expected a call of load")
         layers = list_layers(self.model, part)
@@ -122,7 +142,7 @@ class Network:
         outputs = np.empty((len(matrices[0]), layers[-1].output_width), np.int16)
         for start in range(0, len(outputs), MAXIMUM_BATCH_SIZE):
             rows = slice(start, start + MAXIMUM_BATCH_SIZE)
-            self._run_batch(layers, [matrix[rows] for matrix in matrices], outputs[rows])
+            instructions += self._compile_batch(layers, [matrix[rows] for matrix in matrices], outputs[rows])
         return outputs.reshape(*inputs[0].shape[:-1], outputs.shape[1])
 
     def _allocate_code_products(self, layer: Layer, codes: Codes | None) -> Int32Array | None:
@@ -134,12 +154,13 @@ class Network:
     def _reserve_buffers(self, row_count: int) -> None:
         """One buffer for each width is enough, because a layer copies its inputs before it writes any output."""
         if row_count > self._row_capacity:
-            widths = {input_count - 1 for input_count, _ in self._shapes}
-            self._input_buffers = {width: allocate_layer_inputs(row_count, width) for width in widths}
+            widths = sorted({input_count - 1 for input_count, _ in self._shapes})
+            self._input_buffers = dict(zip(widths, allocate_layer_inputs(row_count, widths), strict=True))
             self._scratch, self._row_capacity = allocate_layer_scratch(max(widths) + 1, row_count), row_count
 
-    def _run_batch(self, layers: Sequence[Layer], inputs: Sequence[Int16Array], outputs: Int16Array) -> None:
-        """Everything is in one program, because each NumPy call would pass the GIL to another thread."""
+    def _compile_batch(
+        self, layers: Sequence[Layer], inputs: Sequence[Int16Array], outputs: Int16Array
+    ) -> list[Instruction]:
         self._reserve_buffers(len(outputs))
         is_residual = layers[0].part == "predictor"
         buffers = [self._input_buffers[layer.input_width][: len(outputs)] for layer in layers] + [
@@ -153,10 +174,10 @@ class Network:
             instructions += self._compile_layer(layer, source, target[:, : layer.output_width], self._scratch)
         if is_residual:
             instructions.append(compile_expression(outputs, _PREDICTION, {_LATENT: inputs[0], _INCREMENT: buffers[-1]}))
-        Program(instructions, self.thread_count).run()
         for layer in layers:
             if layer.index in self._packed_layers:
                 self._sources[layer.index] = None, None
+        return instructions
 
     def _compile_layer(
         self, layer: Layer, inputs: Int16Array, outputs: Int16Array, scratch: Int16Array

@@ -41,8 +41,7 @@ def create_proof(secret_key: bytes, message: bytes) -> bytes:
 def derive_output(secret_key: bytes, message: bytes) -> bytes:
     """Return the output of ``create_proof``'s result, with one of its four multiplications."""
     point = _hash_to_curve(derive_public_key(secret_key), message)
-    scalar = bindings.crypto_core_ed25519_scalar_mul(_expand_key(secret_key)[0], _reduce_scalar(b"\x08"))
-    return _hash_parts(_OUTPUT_DOMAIN, _multiply_point(scalar, point))
+    return _hash_parts(_OUTPUT_DOMAIN, _multiply_point(_derive_output_scalar(secret_key), point))
 
 
 def compute_output(proof: bytes) -> bytes:
@@ -64,6 +63,12 @@ def verify_proof(public_key: bytes, message: bytes, proof: bytes) -> bytes:
             if _hash_points(public_key, point, gamma, base_term, point_term) == challenge:
                 return compute_output(proof)
     raise IntegrityError(f"the proof {proof.hex()} is invalid for the key {public_key.hex()}")
+
+
+@lru_cache(maxsize=4)
+def _derive_output_scalar(secret_key: bytes) -> bytes:
+    """Return the secret scalar times the cofactor."""
+    return bindings.crypto_core_ed25519_scalar_mul(_expand_key(secret_key)[0], _reduce_scalar(b"\x08"))
 
 
 def _expand_key(secret_key: bytes) -> tuple[bytes, bytes]:

@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "alignment/native/dispatch.h"
+#include "alignment/native/batch.h"
 #include "coded_update.h"
 #include "errors.h"
 #include "huffman.h"
@@ -12,6 +12,7 @@
 #define REQUIRE(condition) \
     if (!(condition)) return PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
 #define WITHOUT_GIL(statement) WITHOUT_GIL_IF(1, statement)
+#define LOCK_CAPSULE_NAME "coframe.aggregation.lock"
 
 /* A pass over this many values, or a gather of this many terms, takes about 0.1 ms. */
 enum { MAX_SHORT_PASS_LENGTH = 1 << 18, MAX_SHORT_TERM_COUNT = 1 << 14 };
@@ -26,36 +27,60 @@ static PyObject *build_integer(__int128 value) {
 
 static int is_delta(const Py_buffer *codes, int step) { return codes->itemsize == 1 || (codes->itemsize == 4 && step == 1); }
 
-static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
-    BUFFER(values);
-    BUFFER(weights);
-    int step;
-    if (!PyArg_ParseTuple(arguments, "(y*i)y*", &values, &step, &weights)) return NULL;
-    REQUIRE(is_delta(&values, step) && weights.len == values.len / values.itemsize * 4);
-    Extent extent;
-    WITHOUT_GIL_IF(weights.len / 4 > MAX_SHORT_PASS_LENGTH, extent = measure_values((Delta){values.buf, values.itemsize, step}, weights.buf, weights.len / 4));
-    return Py_BuildValue("LNN", (long long)extent.max_magnitude, build_integer(extent.squared_norm),
-                         build_integer(extent.dot_product));
-}
-
-static PyObject *call_measure_codes(PyObject *module, PyObject *arguments) {
-    BUFFER(codes);
-    if (!PyArg_ParseTuple(arguments, "y*", &codes)) return NULL;
-    Extent extent;
-    WITHOUT_GIL_IF(codes.len > 4 * MAX_SHORT_PASS_LENGTH, extent = measure_codes(codes.buf, codes.len));
-    return Py_BuildValue("LN", (long long)extent.max_magnitude, build_integer(extent.squared_norm));
-}
-
-static PyObject *call_add_values(PyObject *module, PyObject *arguments) {
-    BUFFER(base);
-    BUFFER(delta);
-    BUFFER(output);
+/* One pass over a delta, in a batch. */
+typedef struct {
+    Py_buffer delta, operand, output;
     int step, limit;
-    if (!PyArg_ParseTuple(arguments, "y*(y*i)iw*", &base, &delta, &step, &limit, &output)) return NULL;
-    REQUIRE(is_delta(&delta, 1) && base.len == delta.len / delta.itemsize * 4 && output.len == base.len);
-    Delta source = {delta.buf, delta.itemsize, step};
-    WITHOUT_GIL_IF(base.len / 4 > MAX_SHORT_PASS_LENGTH, add_values(base.buf, source, base.len / 4, limit, output.buf));
-    Py_RETURN_NONE;
+    Extent extent;
+} DeltaCall;
+
+static Delta get_delta(const Py_buffer *codes, int step) { return (Delta){codes->buf, codes->itemsize, step}; }
+
+static Py_ssize_t count_items(const Py_buffer *buffer) { return buffer->len / buffer->itemsize; }
+
+static Py_ssize_t parse_measurement(void *state, PyObject *arguments) {
+    DeltaCall *call = state;
+    if (!PyArg_ParseTuple(arguments, "(y*i)z*", &call->delta, &call->step, &call->operand)) return -1;
+    REQUIRE_ARGUMENTS(is_delta(&call->delta, call->step));
+    REQUIRE_ARGUMENTS(call->operand.obj ? call->operand.len == 4 * count_items(&call->delta) : call->delta.itemsize == 1);
+    return count_items(&call->delta) / (call->operand.obj ? 1 : 4);
+}
+
+static void run_measurement(void *state) {
+    DeltaCall *call = state;
+    if (call->operand.obj) {
+        call->extent = measure_values(get_delta(&call->delta, call->step), call->operand.buf, count_items(&call->delta));
+    } else {
+        call->extent = measure_codes(call->delta.buf, call->delta.len);
+        call->extent.max_magnitude *= llabs(call->step);
+        call->extent.squared_norm *= (int64_t)call->step * call->step;
+    }
+}
+
+static PyObject *build_extent(const void *state) {
+    const DeltaCall *call = state;
+    return Py_BuildValue("LNN", (long long)call->extent.max_magnitude, build_integer(call->extent.squared_norm),
+                         call->operand.obj ? build_integer(call->extent.dot_product) : Py_NewRef(Py_None));
+}
+
+static PyObject *call_measure_values(PyObject *module, PyObject *calls) {
+    return run_batch(&(CallType){sizeof(DeltaCall), MAX_SHORT_PASS_LENGTH, parse_measurement, run_measurement, build_extent}, calls);
+}
+
+static Py_ssize_t parse_value_addition(void *state, PyObject *arguments) {
+    DeltaCall *call = state;
+    if (!PyArg_ParseTuple(arguments, "y*(y*i)iw*", &call->operand, &call->delta, &call->step, &call->limit, &call->output)) return -1;
+    REQUIRE_ARGUMENTS(is_delta(&call->delta, 1) && call->operand.len == 4 * count_items(&call->delta) && call->output.len == call->operand.len);
+    return count_items(&call->delta);
+}
+
+static void run_value_addition(void *state) {
+    DeltaCall *call = state;
+    add_values(call->operand.buf, get_delta(&call->delta, call->step), count_items(&call->delta), call->limit, call->output.buf);
+}
+
+static PyObject *call_add_values(PyObject *module, PyObject *calls) {
+    return run_batch(&(CallType){sizeof(DeltaCall), MAX_SHORT_PASS_LENGTH, parse_value_addition, run_value_addition, NULL}, calls);
 }
 
 static PyObject *call_add_terms(PyObject *module, PyObject *arguments) {
@@ -75,30 +100,71 @@ static PyObject *call_add_terms(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
-    BUFFER(sums);
-    BUFFER(delta);
+/* A pass takes and releases such a lock without the GIL, so no thread waits for the GIL while it holds one. */
+static void free_lock(PyObject *capsule) { PyThread_free_lock(PyCapsule_GetPointer(capsule, LOCK_CAPSULE_NAME)); }
+
+static PyObject *call_create_lock(PyObject *module, PyObject *unused) {
+    PyThread_type_lock lock = PyThread_allocate_lock();
+    if (!lock) return PyErr_NoMemory();
+    PyObject *capsule = PyCapsule_New(lock, LOCK_CAPSULE_NAME, free_lock);
+    if (!capsule) PyThread_free_lock(lock);
+    return capsule;
+}
+
+/* A converter for PyArg_ParseTuple. None gives NULL. */
+static int parse_lock(PyObject *object, PyThread_type_lock *lock) {
+    *lock = object == Py_None ? NULL : PyCapsule_GetPointer(object, LOCK_CAPSULE_NAME);
+    return object == Py_None || *lock;
+}
+
+#define WITH_LOCK(lock, statement) \
+    do { \
+        if (lock) PyThread_acquire_lock(lock, WAIT_LOCK); \
+        statement; \
+        if (lock) PyThread_release_lock(lock); \
+    } while (0)
+
+typedef struct {
+    Py_buffer sums, delta, unused;
+    PyThread_type_lock lock;
     unsigned int offset, key, checksum;
     int step, factor, shift, sign;
-    if (!PyArg_ParseTuple(arguments, "w*(y*i)IiiIi", &sums, &delta, &step, &offset, &factor, &shift, &key, &sign)) return NULL;
-    REQUIRE(is_delta(&delta, step));
-    Py_ssize_t count = delta.len / delta.itemsize;
-    Delta source = {delta.buf, delta.itemsize, step};
-    REQUIRE((sums.len == 0 || sums.len == 4 * count) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
-    WITHOUT_GIL_IF(count > MAX_SHORT_PASS_LENGTH, checksum = add_contribution(sums.len ? sums.buf : NULL, source, count, offset, factor, shift, key, sign));
-    return PyLong_FromUnsignedLong(checksum);
+} ContributionCall;
+
+static Py_ssize_t parse_contribution(void *state, PyObject *arguments) {
+    ContributionCall *call = state;
+    if (!PyArg_ParseTuple(arguments, "w*O&(y*i)IiiIi", &call->sums, parse_lock, &call->lock, &call->delta, &call->step, &call->offset,
+                          &call->factor, &call->shift, &call->key, &call->sign))
+        return -1;
+    REQUIRE_ARGUMENTS(is_delta(&call->delta, call->step) && (call->sums.len == 0 || call->sums.len == 4 * count_items(&call->delta)));
+    REQUIRE_ARGUMENTS(call->factor >= 0 && call->factor <= 1 << 24 && call->shift >= 0 && call->shift <= 40);
+    return count_items(&call->delta);
+}
+
+static void run_contribution(void *state) {
+    ContributionCall *call = state;
+    WITH_LOCK(call->lock, call->checksum = add_contribution(call->sums.len ? call->sums.buf : NULL, get_delta(&call->delta, call->step),
+                                                            count_items(&call->delta), call->offset, call->factor, call->shift,
+                                                            call->key, call->sign));
+}
+
+static PyObject *build_checksum(const void *state) { return PyLong_FromUnsignedLong(((const ContributionCall *)state)->checksum); }
+
+static PyObject *call_add_contributions(PyObject *module, PyObject *calls) {
+    return run_batch(&(CallType){sizeof(ContributionCall), MAX_SHORT_PASS_LENGTH, parse_contribution, run_contribution, build_checksum}, calls);
 }
 
 static PyObject *call_add_chunks(PyObject *module, PyObject *arguments) {
     BUFFER(sums);
     BUFFER(update);
+    PyThread_type_lock lock;
     Py_ssize_t count;
     unsigned int offset, key;
     int factor, shift, sign;
-    if (!PyArg_ParseTuple(arguments, "w*y*nIiiIi", &sums, &update, &count, &offset, &factor, &shift, &key, &sign)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "w*O&y*nIiiIi", &sums, parse_lock, &lock, &update, &count, &offset, &factor, &shift, &key, &sign)) return NULL;
     REQUIRE(count >= 0 && (sums.len == 0 || sums.len == 4 * count) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
     int64_t checksum;
-    WITHOUT_GIL(checksum = add_chunks(sums.len ? sums.buf : NULL, (Chunks){update.buf, update.len}, count, offset, factor, shift, key, sign));
+    WITHOUT_GIL(WITH_LOCK(lock, checksum = add_chunks(sums.len ? sums.buf : NULL, (Chunks){update.buf, update.len}, count, offset, factor, shift, key, sign)));
     return PyLong_FromLongLong(checksum);
 }
 
@@ -233,14 +299,27 @@ static PyObject *call_encode_section(PyObject *module, PyObject *arguments) {
     return truncate_bytes(output, size);
 }
 
-static PyObject *call_decode_section(PyObject *module, PyObject *arguments) {
-    BUFFER(input);
-    BUFFER(symbols);
-    if (!PyArg_ParseTuple(arguments, "y*w*", &input, &symbols)) return NULL;
-    REQUIRE(symbols.len % STREAM_COUNT == 0);
+typedef struct {
+    Py_buffer input, symbols, unused;
     int is_valid;
-    WITHOUT_GIL_IF(symbols.len > MAX_SHORT_PASS_LENGTH, is_valid = decode_section(input.buf, input.len, symbols.len, symbols.buf));
-    return PyBool_FromLong(is_valid);
+} SectionCall;
+
+static Py_ssize_t parse_section(void *state, PyObject *arguments) {
+    SectionCall *call = state;
+    if (!PyArg_ParseTuple(arguments, "y*w*", &call->input, &call->symbols)) return -1;
+    REQUIRE_ARGUMENTS(call->symbols.len % STREAM_COUNT == 0);
+    return call->symbols.len;
+}
+
+static void run_section(void *state) {
+    SectionCall *call = state;
+    call->is_valid = decode_section(call->input.buf, call->input.len, call->symbols.len, call->symbols.buf);
+}
+
+static PyObject *build_validity(const void *state) { return PyBool_FromLong(((const SectionCall *)state)->is_valid); }
+
+static PyObject *call_decode_sections(PyObject *module, PyObject *calls) {
+    return run_batch(&(CallType){sizeof(SectionCall), MAX_SHORT_PASS_LENGTH, parse_section, run_section, build_validity}, calls);
 }
 
 static PyObject *call_sum_products(PyObject *module, PyObject *arguments) {
@@ -277,12 +356,12 @@ static PyMethodDef methods[] = {
     {"encode_chunks", call_encode_chunks, METH_VARARGS, NULL},
     {"apply_chunks", call_apply_chunks, METH_VARARGS, NULL},
     {"encode_section", call_encode_section, METH_VARARGS, NULL},
-    {"decode_section", call_decode_section, METH_VARARGS, NULL},
-    {"measure_values", call_measure_values, METH_VARARGS, NULL},
-    {"measure_codes", call_measure_codes, METH_VARARGS, NULL},
-    {"add_values", call_add_values, METH_VARARGS, NULL},
+    {"decode_sections", call_decode_sections, METH_O, NULL},
+    {"measure_values", call_measure_values, METH_O, NULL},
+    {"add_values", call_add_values, METH_O, NULL},
     {"add_terms", call_add_terms, METH_VARARGS, NULL},
-    {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
+    {"create_lock", call_create_lock, METH_NOARGS, NULL},
+    {"add_contributions", call_add_contributions, METH_O, NULL},
     {"add_chunks", call_add_chunks, METH_VARARGS, NULL},
     {"compute_bilinear_form", call_compute_bilinear_form, METH_VARARGS, NULL},
     {"sum_squares", call_sum_squares, METH_VARARGS, NULL},

@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "dispatch.h"
+#include "batch.h"
 
 /* A width is a multiple of BLOCK_WIDTH. */
 enum { BLOCK_WIDTH = 64, MAX_WIDTH = 256, ROTATION_BITS = 24, SHORT_PRODUCT_COUNT = 1 << 19 };
@@ -90,14 +90,19 @@ static int check_width(Py_ssize_t width) {
     return 0;
 }
 
+/* Needs no GIL. The product is NULL if there is no memory. */
+static Workspace create_workspace(size_t width) {
+    int64_t *product = malloc(12 * width * width);
+    return (Workspace){width, product, product ? (int32_t *)(product + width * width) : NULL};
+}
+
 /* The product is NULL, with an exception, unless matrix is square. The caller frees the product, which frees both. */
 static Workspace allocate_workspace(const Py_buffer *matrix, Py_ssize_t width) {
     Workspace space = {width, NULL, NULL};
     if (!check_width(width)) return space;
     if (matrix->len != 4 * width * width)
         PyErr_Format(PyExc_ValueError, "matrix has %zd bytes, expected %zd", matrix->len, 4 * width * width);
-    else if ((space.product = PyMem_Malloc(12 * width * width))) space.operand = (int32_t *)(space.product + width * width);
-    else PyErr_NoMemory();
+    else if (!(space = create_workspace(width)).product) PyErr_NoMemory();
     return space;
 }
 
@@ -131,26 +136,39 @@ static PyObject *measure_orthogonality_error(PyObject *module, PyObject *argumen
             maximum = error > maximum ? error : maximum;
         }
     }
-    PyMem_Free(space.product);
+    free(space.product);
     PyBuffer_Release(&matrix);
     return PyErr_Occurred() ? NULL : PyLong_FromLongLong(maximum);
 }
 
-static PyObject *rotate_vectors(PyObject *module, PyObject *arguments) {
+typedef struct {
     Py_buffer values, rotation, rotated;
     Py_ssize_t width;
-    int is_transposed, limit;
-    if (!PyArg_ParseTuple(arguments, "y*y*npiw*", &values, &rotation, &width, &is_transposed, &limit, &rotated)) return NULL;
-    Workspace space = allocate_workspace(&rotation, width);
-    if (space.product && (values.len % (4 * width) || rotated.len != values.len))
-        PyErr_Format(PyExc_ValueError, "buffers of %zd and %zd bytes do not hold equally many %zd-vectors", values.len, rotated.len, width);
-    else if (space.product)
-        WITHOUT_GIL_IF(1, rotate_values(values.buf, rotation.buf, rotated.buf, values.len / (4 * width), is_transposed, limit, space));
-    PyMem_Free(space.product);
-    PyBuffer_Release(&values);
-    PyBuffer_Release(&rotation);
-    PyBuffer_Release(&rotated);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    int is_transposed, limit, has_run;
+} RotationCall;
+
+static Py_ssize_t parse_rotation(void *state, PyObject *arguments) {
+    RotationCall *call = state;
+    if (!PyArg_ParseTuple(arguments, "y*y*npiw*", &call->values, &call->rotation, &call->width, &call->is_transposed, &call->limit,
+                          &call->rotated) || !check_width(call->width))
+        return -1;
+    REQUIRE_ARGUMENTS(call->rotation.len == 4 * call->width * call->width);
+    REQUIRE_ARGUMENTS(call->values.len % (4 * call->width) == 0 && call->rotated.len == call->values.len);
+    return call->values.len / 4 * call->width;
+}
+
+static void run_rotation(void *state) {
+    RotationCall *call = state;
+    Workspace space = create_workspace(call->width);
+    if ((call->has_run = space.product != NULL))
+        rotate_values(call->values.buf, call->rotation.buf, call->rotated.buf, call->values.len / (4 * call->width), call->is_transposed, call->limit, space);
+    free(space.product);
+}
+
+static PyObject *check_rotation(const void *state) { return ((const RotationCall *)state)->has_run ? Py_NewRef(Py_None) : PyErr_NoMemory(); }
+
+static PyObject *rotate_vectors(PyObject *module, PyObject *calls) {
+    return run_batch(&(CallType){sizeof(RotationCall), SHORT_PRODUCT_COUNT, parse_rotation, run_rotation, check_rotation}, calls);
 }
 
 static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
@@ -164,7 +182,7 @@ static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
         for (int step = 0; step < doubling_count + refinement_count; step++) apply_newton_schulz_step(estimate.buf, step >= doubling_count, space);
         Py_END_ALLOW_THREADS
     }
-    PyMem_Free(space.product);
+    free(space.product);
     PyBuffer_Release(&estimate);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
@@ -172,7 +190,7 @@ static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     {"multiply_matrices", multiply_matrices, METH_VARARGS, NULL},
     {"measure_orthogonality_error", measure_orthogonality_error, METH_VARARGS, NULL},
-    {"rotate_vectors", rotate_vectors, METH_VARARGS, NULL},
+    {"rotate_vectors", rotate_vectors, METH_O, NULL},
     {"iterate_newton_schulz", iterate_newton_schulz, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
