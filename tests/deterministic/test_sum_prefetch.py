@@ -7,6 +7,7 @@ import pytest
 
 from coframe.node.control import ControlClient
 from coframe.protocol.encoding import FORMAT_VERSION
+from tests.deterministic.evaluation import SimulatedSum
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.scenario import Behavior, Scenario
 from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
@@ -58,6 +59,15 @@ def test_sum_with_a_delta_that_then_fails_its_audit_is_not_used(monkeypatch, see
 
 @pytest.mark.parametrize("wrong_index", range(4))
 def test_only_the_wrong_node_is_named(monkeypatch, wrong_index):
-    world = create_world(0, REGIONS, [wrong_index])
+    """Its export is wrong too. Otherwise its partner's right result may end the round before any wrong one exists."""
+    world, export_stripe = create_world(0, REGIONS, [wrong_index]), SimulatedSum.export_stripe
+
+    def export_wrong_stripe(partial_sum, stripe, *others, exports=()):
+        error_sum = SimulatedSum()
+        if PROCESS.get().host == wrong_index:
+            error_sum.inject_error()
+        return export_stripe(partial_sum, stripe, error_sum, *others, exports=exports)
+
+    monkeypatch.setattr(SimulatedSum, "export_stripe", export_wrong_stripe)
     run_with_slow_stripes(monkeypatch, world)
     assert list_named_nodes(world) == [wrong_index]

@@ -1,8 +1,9 @@
 """Computes the verdicts of this node's share of the deltas, and of those for which another node has asked.
 
 Near the round's close, a thread without a fully answered delta runs the gates on one that its site is still answering
-for, which leaves only the audit. Earlier that would shorten nothing. The payload stays in memory for the audit if there
-is room. Its codes stay only if those of all deltas fit, because a second decoding costs less than a second fetch.
+for, which leaves only the audit. In one data centre that begins once every site has committed. The payload stays in
+memory for the audit if there is room. Its codes stay only if those of all deltas fit, because a second decoding costs
+less than a second fetch.
 """
 
 import asyncio
@@ -30,6 +31,7 @@ from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.crash_points import InjectedFault, is_fault_injected
 
 MAX_THREADS_PER_DELTA = 8
@@ -83,6 +85,7 @@ class Evaluator:
         self._failure_counts: Counter[str] = Counter()
         self._failures: dict[str, str] = {}  # The error type for each delta that has failed too often.
         self._needs_self_test = True
+        self._runs_gates_early = False
         self._changes = Notifier()
         table.listeners.append(self._observe_slot)
         cross_check.request_evaluation = self._request_evaluation
@@ -111,7 +114,7 @@ class Evaluator:
             return False
         if not slot.is_answered:
             is_ungated = slot.is_pending and participant not in self._gate_verdicts
-            return self._cross_check.is_near_close and is_ungated and self._is_in_share(slot)
+            return self._runs_gates_early and is_ungated and self._is_in_share(slot)
         return participant in self._requested or self._is_in_share(slot)
 
     def _queue_slot(self, participant: str, is_urgent: bool = False) -> None:
@@ -155,11 +158,20 @@ class Evaluator:
             self._queue_pending_slots()
 
     async def _wait_for_close(self) -> None:
-        while not (self._table.is_fully_saved or self._is_near_deadline()):
-            await self._changes.wait_until(lambda: self._table.is_fully_saved, REPORT_LIFETIME_S)
-        self._cross_check.is_near_close = True
+        async def wait_until_or_near_deadline(condition: Callable[[], bool]) -> None:
+            while not (condition() or self._is_near_deadline()):
+                await self._changes.wait_until(condition, REPORT_LIFETIME_S)
+
+        await wait_until_or_near_deadline(lambda: self._table.is_fully_saved or self._is_local_burst())
+        self._runs_gates_early = True
         self._queue_pending_slots()
+        await wait_until_or_near_deadline(lambda: self._table.is_fully_saved)
+        self._cross_check.is_near_close = True
         await asyncio.Event().wait()
+
+    def _is_local_burst(self) -> bool:
+        """Between distant regions, a payload that is gated but not retained could cross a slow link twice."""
+        return self._table.is_fully_committed and not has_distant_regions(self._peers.get_health_view())
 
     async def _watch_overdue_slots(self) -> None:
         while True:

@@ -58,6 +58,10 @@ class SlotTable:
         return 0 < self._roster_size == self.decided_count
 
     @property
+    def is_fully_committed(self) -> bool:
+        return self._roster_size == len(self.slots)
+
+    @property
     def is_fully_saved(self) -> bool:
         return self._roster_size == self.decided_count + len(self.pending)
 
