@@ -8,7 +8,7 @@ import pytest
 
 from coframe.client import node_monitor
 from coframe.client.node_monitor import NodeMonitor
-from coframe.client.watchdog import PROBE_INTERVAL_S
+from coframe.client.watchdog import PROBE_INTERVAL_S, Watchdog
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.routing import AVOID_NODES_HEADER
 from tests.node.test_catch_up import run_with_virtual_time
@@ -99,3 +99,19 @@ def test_advice_about_another_node_does_not_expire_between_two_probes(is_idle):
         await pool.monitor.close()
 
     run_with_virtual_time(sample_advice())
+
+
+def test_queued_commitment_probes_as_rarely_as_a_poll():
+    async def count_probes():
+        pool, loop = ProbedPool(200), asyncio.get_running_loop()
+        started_at = loop.time()
+        attempt = SimpleNamespace(node_index=0, expected_wait_s=0, upload_duration_s=0, is_queued=True)
+        attempt.get_idle_duration = lambda: loop.time() - started_at
+        client = SimpleNamespace(monitor=pool.monitor, idle_timeout_s=2 * DURATION_S)
+        attempt.is_download, watchdog = False, Watchdog(client, lambda _: False, lambda _: False)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(watchdog._wait_for_stall(attempt, 1), DURATION_S)
+        assert pool.probe_counts[URLS[0]] <= DURATION_S / 1.8
+        await pool.monitor.close()
+
+    run_with_virtual_time(count_probes())

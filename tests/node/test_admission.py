@@ -3,6 +3,7 @@ import os
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from coframe.protocol.members import Member
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs.upload_scheduler import MIN_PERMIT_BYTES, PAYLOAD_CAPACITY_BYTES, Permit, Priority
+from tests.storage.blobs.test_regional_placement import build_view
 from tests.support.submissions import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
@@ -67,8 +69,9 @@ async def test_repeated_commitment_can_move_to_another_node(upload_offset):
     await asyncio.wait([pinning])
 
 
-def create_stalling_admission():
-    blobs = SimpleNamespace(get_upload_offset=AsyncMock(return_value=0))
+def create_stalling_admission(is_majority_stalled=False):
+    health = SimpleNamespace(view=msgspec.structs.replace(build_view("abc"), is_majority_stalled=is_majority_stalled))
+    blobs = SimpleNamespace(get_upload_offset=AsyncMock(return_value=0), peers=SimpleNamespace(health=health))
     runtime = SimpleNamespace(settings=SimpleNamespace(node_index=0, node_count=3), blobs=blobs)
     view = SimpleNamespace(state=SimpleNamespace(round_number=1), is_stalled=False, contact_age_s=3.0)
     signed = SigningKey.generate().sign_message(Commitment(1, ZERO_DIGEST, 0, "site", ZERO_DIGEST, 1, ZERO_DIGEST))
@@ -85,6 +88,13 @@ async def test_commitment_in_progress_is_sent_elsewhere_when_the_metadata_store_
     admission._slots.pin_commitment = stall_store
     with expect_refusal(Reason.NODE_BUSY):
         await asyncio.wait_for(admission.pin_commitment(signed), 10)
+
+
+async def test_commitment_waits_while_the_other_nodes_stall_too():
+    admission, view, signed = create_stalling_admission(is_majority_stalled=True)
+    view.is_stalled = True
+    admission._slots.pin_commitment = AsyncMock(return_value=(None, Slot(signed), True))
+    assert (await admission.pin_commitment(signed)).upload_offset == 0
 
 
 async def test_repeated_commitment_does_not_let_a_granted_permit_be_shed():

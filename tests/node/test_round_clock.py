@@ -16,10 +16,12 @@ from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
 from coframe.node.rounds.clock_rates import ClockRates
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
+from coframe.node.transfers import AnswerProgress
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.round_budget import fit_round_budget
 from tests.node.test_round_timer import PINNED, SAVED
+from tests.storage.blobs.test_regional_placement import build_view
 
 HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
 
@@ -33,6 +35,7 @@ class SimulatedNode:
         self.now, self.lost_at, self.available = 0.0, {}, dict.fromkeys(range(3), HEALTHY)
         self.monotonic = lambda: self.now
         self.get_available_nodes = self.get_healthy_nodes = lambda: self.available
+        self.get_excluded_nodes = set
         self.has_overdue_heartbeat = lambda: False
         self.clock_rates = ClockRates(self.majority)
 
@@ -230,3 +233,23 @@ def test_fast_clock_shortens_no_round_with_slow_heartbeats(node, timeout_period)
     del node.available[2]
     started_at = exchange_heartbeats(10)
     assert exchange_heartbeats(30) - started_at == pytest.approx(30, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_ms", "excluded_nodes", "received_size", "expected_reason"),
+    [
+        (70, {2}, 1000, Reason.ROUND_TIMEOUT),
+        (70, {2}, 0, Reason.AUDIT_TIMEOUT),
+        (70, set(), 1000, Reason.AUDIT_TIMEOUT),
+        (0, {2}, 1000, Reason.AUDIT_TIMEOUT),
+    ],
+)
+def test_slow_answer_is_no_offense_while_a_distant_region_is_excluded(
+    node, round_trip_ms, excluded_nodes, received_size, expected_reason
+):
+    view = replace(build_view("abc", round_trip_ms=round_trip_ms), excluded_nodes=frozenset(excluded_nodes))
+    node.get_excluded_nodes, node.get_health_view = lambda: excluded_nodes, lambda: view
+    (timer := node.clock._timer).record_slot(SAVED, 0)
+    timer.record_answers({SAVED.participant: AnswerProgress(0, received_size)})
+    now = node.advance_time(RoundPolicy(1).challenge_timeout_ms / 1000 + 1)
+    assert [refusal.reason for _, refusal in timer.list_timed_out(now)] == [expected_reason]

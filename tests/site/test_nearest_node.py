@@ -79,6 +79,19 @@ async def test_client_moves_to_the_next_nearest_node_and_later_returns(nodes, cr
         assert client.connection.node_index == 2
 
 
+async def test_download_uses_the_nearest_node_again_after_an_upload_has_left_it(nodes, credentials):
+    set_distances(nodes, (1.0, 0.3, 0))
+    async with PoolClient(credentials) as client:
+        await client.get_round()
+        await (connection := client.connection).monitor.distances.is_measured.wait()
+        connection.monitor.distances.record_checking_nodes([0, 1, 2])
+        connection.set_uploading(True)
+        connection.leave_node(2)
+        assert connection.node_index == 1
+        connection.set_uploading(False)
+        assert connection.node_index == 2
+
+
 async def test_client_of_one_data_centre_measures_nothing(nodes, credentials):
     async with PoolClient(credentials) as client:
         client.connection.select_node(1)

@@ -57,6 +57,18 @@ def test_limit_is_removed_after_the_congestion():
     assert intervals_s[-1] == pacing.IDLE_SAMPLE_INTERVAL_S
 
 
+def test_backlogged_socket_on_a_very_slow_link_is_limited():
+    limit = PacingLimit(SocketSample(0, 0.14, 0.07, 0, 0))
+    limit.record_sample(SocketSample(0.2, 0.14, 0.07, 40_000, 20_000, unsent_bytes=1_000_000))
+    assert limit.bytes_per_s == pytest.approx(160_000)
+
+
+def test_long_queue_without_loss_sets_a_limit():
+    limit = PacingLimit(SocketSample(0, 0.07, 0.07, 0, 0))
+    limit.record_sample(SocketSample(1, 1.0, 0.07, 10_000_000, 0))
+    assert limit.bytes_per_s == 8_000_000
+
+
 async def test_socket_gets_the_limit_that_follows_from_its_kernel_counters(monkeypatch):
     samples, is_sampled = [], asyncio.Event()
 

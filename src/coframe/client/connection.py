@@ -87,6 +87,8 @@ class Connection(ClientState):
 
     def set_uploading(self, is_uploading: bool) -> None:
         """Use the nearest checking node for a submission, and otherwise the nearest of all nodes."""
+        if self._is_uploading and not is_uploading:  # The download must not cross a link because the upload had to.
+            self._moved_at = -math.inf
         self._is_uploading = is_uploading
         self._follow_distances()
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from coframe.client.attempt import Attempt, ClientState
-from coframe.client.node_monitor import GRACE_PERIOD_S
+from coframe.client.node_monitor import GRACE_PERIOD_S, POLL_PROBE_INTERVAL_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.congestion import measure_receive_idle_time
 
@@ -70,7 +70,9 @@ class Watchdog:
             # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
             started_at, is_poll = time.monotonic(), attempt.expected_wait_s > 0
-            has_failed = await monitor.detect_failure(node_index, grace_period_s, extra_timeout_s, is_poll)
+            # In a burst, the probes of all queued sites would take the time of the node for which they wait.
+            is_waiting = is_poll or (attempt.is_queued and idle_s >= POLL_PROBE_INTERVAL_S)
+            has_failed = await monitor.detect_failure(node_index, grace_period_s, extra_timeout_s, is_waiting)
             if attempt.is_queued and self.has_nearer_node(node_index):
                 return NearerNodeError(f"a nearer node than node {node_index} checks the round")
             if self.should_avoid_node(node_index):

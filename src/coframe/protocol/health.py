@@ -37,6 +37,7 @@ class HealthView(Message, frozen=True):
     checking_nodes: tuple[int, ...] = ()  # Those that evaluate the deltas.
     excluded_nodes: frozenset[int] = frozenset()  # By the pool's vote: the degraded nodes, and those that it has lost.
     suspected_nodes: frozenset[int] = frozenset()  # By this node alone, for their link or disk.
+    is_majority_stalled: bool = False  # Those nodes answer, but cannot commit, as during an election.
 
     @classmethod
     def build_initial(cls, node_index: int, node_count: int) -> Self:

@@ -50,7 +50,7 @@ _ADVICE = {
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
     DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you edit a limit in site.toml and apply it.",
     Reason.ROUND_TIMEOUT: (
-        "The pool delayed the audit until the round's time ran out. No action is needed, unless this recurs: then "
+        "A fault of the pool delayed the audit until its time ran out. No action is needed, unless this recurs: then "
         "tell the administrator, because a long series suspends the site."
     ),
     Reason.KEY_WITHDRAWN: "The administrator revoked or replaced this site's key during the audit. It is no offense.",

@@ -15,19 +15,22 @@ from weakref import WeakValueDictionary
 MIN_SAMPLE_INTERVAL_S = 0.2
 IDLE_SAMPLE_INTERVAL_S = 1.0
 SAMPLE_ROUND_TRIP_COUNT = 1.5  # A new limit shows in the retransmissions one round trip later.
-MIN_BULK_BYTES = 64 << 10  # A socket that sent less in one interval is not a cause of the congestion.
+MIN_BULK_BYTES = 64 << 10  # A socket without a backlog that sent less in one interval causes no congestion.
 MAX_LOSS_FRACTION = 0.02
 # Loss without a queue is random, and a lower rate would not reduce it.
 MIN_QUEUE_DELAY_S, MIN_QUEUE_DELAY_FRACTION = 0.005, 0.05
+MAX_QUEUE_DELAY_S = 0.3  # A deep buffer drops nothing, but delays Raft beyond its election timeout.
 DECREASE_FACTOR = 0.8
-MIN_INCREASE_BYTES_PER_S = 100_000  # A constant step makes the rates of competing sockets converge.
+# A step that grows less than the rate makes competing sockets converge. A constant one overloads a slow link.
+STEP_FACTOR, MAX_STEP_BYTES_PER_S = 50, 100_000
 MIN_INCREASE_FRACTION = 0.03  # It doubles with each interval that shows no queue.
 MAX_INCREASE_FRACTION = 1.0  # The limit is then removed.
-MIN_RATE_BYTES_PER_S = 256 << 10
+MIN_RATE_BYTES_PER_S = 64 << 10
 
 _SO_MAX_PACING_RATE = getattr(socket, "SO_MAX_PACING_RATE", 47)
 _UNLIMITED_RATE = 0xFFFFFFFF
-_TCP_INFO = struct.Struct("=68xI32xQ36xI48xQQ")  # tcpi_rtt, _pacing_rate, _min_rtt, _bytes_sent and _bytes_retrans.
+# tcpi_rtt, _pacing_rate, _notsent_bytes, _min_rtt, _bytes_sent and _bytes_retrans.
+_TCP_INFO = struct.Struct("=68xI32xQ32xII48xQQ")
 
 
 class SocketSample(NamedTuple):
@@ -37,6 +40,11 @@ class SocketSample(NamedTuple):
     sent_bytes: int  # Cumulative, with the retransmitted ones.
     retransmitted_bytes: int
     pacing_bytes_per_s: int = 0
+    unsent_bytes: int = 0
+
+    @property
+    def has_long_queue(self) -> bool:
+        return self.round_trip_s > self.min_round_trip_s + MAX_QUEUE_DELAY_S
 
     @property
     def has_queue(self) -> bool:
@@ -56,16 +64,17 @@ class PacingLimit:
         previous, self.previous = self.previous, sample
         sent_bytes = sample.sent_bytes - previous.sent_bytes
         lost_bytes = sample.retransmitted_bytes - previous.retransmitted_bytes
-        is_bulk = sent_bytes >= MIN_BULK_BYTES
-        if is_bulk and sample.has_queue and lost_bytes > MAX_LOSS_FRACTION * sent_bytes:
+        is_bulk = sent_bytes >= MIN_BULK_BYTES or sample.unsent_bytes > 0
+        step = min(MAX_STEP_BYTES_PER_S, STEP_FACTOR * math.sqrt(self.bytes_per_s))
+        if is_bulk and sample.has_queue and (lost_bytes > MAX_LOSS_FRACTION * sent_bytes or sample.has_long_queue):
             # The socket may have been idle for most of the interval.
             sent_rate = max(sent_bytes / (sample.time_s - previous.time_s), DECREASE_FACTOR * sample.pacing_bytes_per_s)
             self.bytes_per_s = max(MIN_RATE_BYTES_PER_S, DECREASE_FACTOR * min(self.bytes_per_s, sent_rate))
             self.increase_fraction = MIN_INCREASE_FRACTION
         elif is_bulk and sample.has_queue:
-            self.bytes_per_s += MIN_INCREASE_BYTES_PER_S
+            self.bytes_per_s += step
         elif self.increase_fraction < MAX_INCREASE_FRACTION:
-            self.bytes_per_s += max(MIN_INCREASE_BYTES_PER_S, self.increase_fraction * self.bytes_per_s)
+            self.bytes_per_s += max(step, self.increase_fraction * self.bytes_per_s)
             self.increase_fraction *= 2
         else:
             self.bytes_per_s = math.inf
@@ -84,9 +93,9 @@ def limit_pacing_rate(transport: asyncio.BaseTransport) -> None:
 
     def read_sample() -> SocketSample:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        round_trip_us, pacing_rate, min_round_trip_us, sent_bytes, retransmitted_bytes = _TCP_INFO.unpack(info)
+        round_trip_us, pacing_rate, unsent_bytes, min_round_trip_us, sent_bytes, lost_bytes = _TCP_INFO.unpack(info)
         round_trips_s = round_trip_us / 1e6, min_round_trip_us / 1e6
-        return SocketSample(loop.time(), *round_trips_s, sent_bytes, retransmitted_bytes, pacing_rate)
+        return SocketSample(loop.time(), *round_trips_s, sent_bytes, lost_bytes, pacing_rate, unsent_bytes)
 
     def adjust_limit(limit: PacingLimit) -> None:
         if transport.is_closing():

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.errors import UnavailableError
 from coframe.protocol.health import HealthView, NodeState
 from coframe.storage.blobs import ingest
 from coframe.storage.blobs.layout import STRIPE_SIZE
@@ -13,7 +14,7 @@ from coframe.storage.blobs.messages import FindPieces, Ping, ReadChunk
 from coframe.storage.blobs.peers import Peer
 from coframe.storage.blobs.placement import select_regional_nodes
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
-from tests.storage.blobs.store_cluster import PartReader, count_stored_bytes, create_blob, wait_until
+from tests.storage.blobs.store_cluster import PartReader, count_stored_bytes, create_blob, stream_bytes, wait_until
 
 BLOB_SIZE = 1 << 20
 
@@ -179,3 +180,27 @@ async def test_recoding_after_a_fault_does_not_delay_the_check_of_a_later_round(
         assert any(0 not in cluster.get_holdings(blob) for blob in blobs)
     await pool.run_until_idle()
     assert all(cluster.get_holdings(blob) == {node: [3] for node in range(5)} for blob in blobs)
+
+
+@pytest.mark.parametrize(("source_state", "copy_count"), [("intact", 1), ("wrong", 2), ("unreadable", 2)])
+async def test_full_copy_crosses_a_backlogged_link_once(
+    start_cluster, body_bytes, monkeypatch, source_state, copy_count
+):
+    cluster, (blob, data) = await start_regions(start_cluster, "aabbc"), create_blob(BLOB_SIZE)
+    for node in (0, 1):
+        await cluster.stop_node(node)
+    await cluster.stores[4].peers.query_nodes(Ping())
+    cluster.stores[4].peers.health.link_meters[3].add_pending_bytes(1, 0)
+
+    def read_chunk(*_):
+        if source_state == "unreadable":
+            raise UnavailableError("the disk has failed")
+        return memoryview(bytes(BLOB_SIZE))
+
+    with monkeypatch.context() as patch:
+        if source_state != "intact":
+            patch.setattr(cluster.stores[2].directory, "read_chunk", read_chunk)
+        await cluster.stores[4].receive_upload("upload", blob, 0, stream_bytes(data))
+    assert count_cross_region_bytes(body_bytes, "aabbc") == copy_count * BLOB_SIZE
+    for node in (2, 3, 4):
+        assert bytes(cluster.stores[node].directory.read_full_copy(blob)) == data

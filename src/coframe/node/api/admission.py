@@ -300,10 +300,15 @@ class Admission:
 
     @asynccontextmanager
     async def _refuse_when_stalled(self) -> AsyncIterator[None]:
-        """Raise ``NODE_BUSY`` as soon as this node's metadata store stalls, so that the site uses another node."""
+        """Raise ``NODE_BUSY`` as soon as this node's metadata store stalls, so that the site uses another node.
+
+        While a majority stalls, that node would refuse too, so the site keeps its position in this node's queue.
+        """
 
         def is_stalled() -> bool:
-            return self._view.is_stalled and self._runtime.settings.node_count > 1
+            if not self._view.is_stalled or self._runtime.settings.node_count == 1:
+                return False
+            return not (self._has_distant_regions() and self._runtime.blobs.peers.health.view.is_majority_stalled)
 
         async def expire_when_stalled() -> None:
             while not is_stalled():

@@ -121,6 +121,7 @@ class FailureDetector:
             checking_nodes,
             frozenset(excluded),
             frozenset(self.probed_nodes),
+            sum(heartbeat.is_stalled for heartbeat in answering.values()) >= self.majority,
         )
 
     def _is_available(self, node_index: int) -> bool:

@@ -17,6 +17,7 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.blobs.placement import list_bypassed_peers
 
 STORAGE_FAILURE_LIFETIME_S = 4 * FAILURE_TIMEOUT_S  # Long enough for one site that backs off to try a majority.
 MAX_STORAGE_OUTAGE_S = 900.0  # Disks that stay full must not keep the round open: only its end can free space.
@@ -120,6 +121,8 @@ class RoundClock:
         for node_index in sorted(slow_nodes - self._known_slow_nodes):
             timer.record_abandoned_transfers(node_index, self._time_s)
         self._known_slow_nodes = slow_nodes
+        if peers.get_excluded_nodes() and list_bypassed_peers(peers.get_health_view()):
+            timer.record_region_fault()
         has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_healthy_nodes().values())
         timer.adopt_upload_credit(max((item.upload_credit_ms for item in shared), default=0) / 1000)
         if is_serving and (has_stall or time.monotonic() - self._transfer_stalled_at < REPORT_LIFETIME_S):

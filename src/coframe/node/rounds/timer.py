@@ -80,6 +80,7 @@ class RoundTimer:
         self._accepted_organizations: set[Affiliation | str] = set()
         self.stall_s = 0.0
         self._shared_credit_s = 0.0
+        self._has_region_fault = False
         self._disturbed_until = -math.inf
         self._pool_outages = IntervalUnion()  # Those of every site.
         self._reported_delays_ms: dict[tuple[int, int, str, str], int] = {}  # By node, worker, run and participant.
@@ -138,6 +139,10 @@ class RoundTimer:
         """Some node is failing now, so any site may need ``FAILOVER_S`` to reach another."""
         self._disturbed_until = now + FAILOVER_S
         self._record_outage(ServiceOutage(now, self._disturbed_until))
+
+    def record_region_fault(self) -> None:
+        """A distant region is lost or slow, so its sites answer across a link whose rate no node can measure."""
+        self._has_region_fault = True
 
     def record_gap(self, duration_s: float, now: float) -> None:
         """This node missed the ``duration_s`` before ``now``, so it counts none of that time against a site."""
@@ -198,8 +203,14 @@ class RoundTimer:
             if not is_cut_off and now - step.audit_started_at < self._policy.challenge_timeout_ms / 1000:
                 break
             if (refusal := self._check_challenge(step, now, is_cut_off)) is not None:
-                timed_out.append((step.slot, refusal))
+                timed_out.append((step.slot, self._excuse_slow_answer(step, refusal)))
         return timed_out
+
+    def _excuse_slow_answer(self, step: _Step, refusal: Refusal) -> Refusal:
+        """A site that has sent no byte of its answer still has an offense."""
+        if refusal.reason is not Reason.AUDIT_TIMEOUT or not (self._has_region_fault and step.received_size):
+            return refusal
+        return Refusal(Reason.ROUND_TIMEOUT, f"{refusal.message}; a region of the pool was lost or slow in this round")
 
     def _check_challenge(self, step: _Step, now: float, is_cut_off: bool) -> Refusal | None:
         timeout_ms = (self.budget if is_cut_off else self._policy).challenge_timeout_ms

@@ -66,6 +66,7 @@ class StorePiece(Message, frozen=True, tag=True, omit_defaults=True):
     begin: BeginPiece
     checksum: int
     prefix: MirroredPrefix | None = None  # The piece is a full copy, and the body has only the bytes after these.
+    source_index: Count | None = None  # The piece is a full copy, which the node reads from that one. It has no body.
 
 
 class DiscardPartialPiece(Message, frozen=True, tag=True):

@@ -9,7 +9,7 @@ import asyncio
 import random
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -32,7 +32,7 @@ from coframe.storage.blobs.messages import (
     WriteChunk,
 )
 from coframe.storage.blobs.peers import PeerGroup
-from coframe.storage.blobs.placement import select_regional_nodes
+from coframe.storage.blobs.placement import MIN_DISTANT_ROUND_TRIP_S, list_bypassed_peers, select_regional_nodes
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
@@ -40,6 +40,7 @@ BLOB_STRIPE_LIMIT = 3  # Stripes in flight, and so in memory.
 MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20
 SPACE_QUERY_TIMEOUT_S = 0.25
+MIN_FORWARDED_SIZE = 1 << 20
 
 StripeReader = Callable[[Piece, int], memoryview]
 """Returns the padded stripe with an index. It may run in a thread."""
@@ -59,6 +60,7 @@ class Transfer:
     is_begun: bool = False
     is_durable: bool = False
     error: RefusalError | None = None
+    has_ended: asyncio.Event = field(default_factory=asyncio.Event)  # Its only chunk is durable, or has failed.
 
 
 class Replicator:
@@ -343,8 +345,33 @@ class Replication:
             else:
                 chunks = await run_compute_task(self._encode_stripe, transfers, stripe_index)
             pairs = zip(transfers, chunks, strict=True)
-            requests = {item.node_index: self._send_chunk(item, stripe_index, *chunk) for item, chunk in pairs}
+            sources = self._select_sources(transfers)
+            requests = {
+                item.node_index: self._send_chunk(item, stripe_index, *chunk, sources.get(item.node_index))
+                for item, chunk in pairs
+            }
             await self._await_requests(requests, len(chunks[0][0]), release_permit)
+
+    def _select_sources(self, transfers: list[Transfer]) -> dict[int, Transfer]:
+        """Return, by node, the transfer within its region from which it takes a full copy, which then crosses once.
+
+        That costs another round trip, so it needs a link with a backlog.
+        """
+        health, sources = self._peers.health, dict[int, Transfer]()
+        if self._stripe_count > 1 or not transfers[0].piece.is_full_copy or self._blob.size < MIN_FORWARDED_SIZE:
+            return sources
+        distant = [
+            item for item in transfers if health.view.get_round_trip_s(item.node_index) >= MIN_DISTANT_ROUND_TRIP_S
+        ]
+        for region in {health.view.get_region(item.node_index) for item in distant}:
+            group = [item for item in distant if health.view.get_region(item.node_index) == region]
+            backlogs = {item.node_index: health.link_meters[item.node_index].pending_bytes for item in group}
+            source = min(
+                group, key=lambda item: (not self._get_mirrored_prefix(item.node_index), backlogs[item.node_index])
+            )
+            if any(backlogs.values()) or self._get_mirrored_prefix(source.node_index):
+                sources |= {item.node_index: source for item in group if item is not source}
+        return sources
 
     def _encode_stripe(self, transfers: list[Transfer], stripe_index: int) -> list[tuple[memoryview, int]]:
         piece = transfers[0].piece
@@ -355,18 +382,39 @@ class Replication:
             for node, chunk in zip(nodes, chunks, strict=True)
         ]
 
-    async def _send_chunk(self, transfer: Transfer, stripe_index: int, chunk: memoryview, checksum: int) -> None:
+    async def _send_chunk(
+        self, transfer: Transfer, stripe_index: int, chunk: memoryview, checksum: int, source: Transfer | None
+    ) -> None:
         piece, transfer_id = transfer.piece, transfer.transfer_id
         if self._stripe_count == 1:
             request = StorePiece(BeginPiece(piece, transfer_id, self._may_use_reserve), checksum)
-            if not await self._complete_mirror(transfer, request, chunk):
-                await self._send_request(transfer, request, chunk)
-            transfer.is_durable = True
+            try:
+                if not (
+                    await self._forward_copy(transfer, request, source)
+                    or await self._complete_mirror(transfer, request, chunk)
+                ):
+                    await self._send_request(transfer, request, chunk)
+                transfer.is_durable = True
+            finally:
+                transfer.has_ended.set()
         else:
             wire_checksum = None if self._peers.is_link_protected(transfer.node_index) else checksum
             write = WriteChunk(piece, transfer_id, stripe_index, wire_checksum, self._may_use_reserve)
             await self._send_request(transfer, write, chunk)
             transfer.checksums[stripe_index] = checksum
+
+    async def _forward_copy(self, transfer: Transfer, request: StorePiece, source: Transfer | None) -> bool:
+        """Return whether the node has read a full copy from the node of ``source``, checked it and stored it."""
+        if source is None:
+            return False
+        await source.has_ended.wait()
+        if source.is_durable:
+            with suppress(RefusalError):
+                await self._send_request(transfer, replace(request, source_index=source.node_index))
+                return True
+        elif transfer.node_index in list_bypassed_peers(self._peers.health.view):
+            raise UnavailableError(f"the link to node {transfer.node_index} is bypassed")
+        return False
 
     async def _complete_mirror(self, transfer: Transfer, request: StorePiece, chunk: memoryview) -> bool:
         """Return whether the node has stored a full copy without receiving the bytes of its mirror again."""

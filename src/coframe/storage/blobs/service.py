@@ -2,7 +2,7 @@
 
 import asyncio
 import hmac
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import assert_never
@@ -28,6 +28,8 @@ MAX_HELLO_SIZE = 1024
 EMPTY_BODY = memoryview(b"")
 _HELLO_DECODER = msgspec.msgpack.Decoder(messages.Hello)
 _REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+
+RequestSender = Callable[[int, Request], Awaitable[tuple[Reply, memoryview]]]
 
 logger = structlog.get_logger()
 
@@ -119,7 +121,11 @@ def _check_chunk(piece: Piece, node_index: int, stripe_index: int, chunk: memory
 
 @asynccontextmanager
 async def serve_peer_port(
-    directory: PieceDirectory, network: PeerNetwork, on_request: Callable[[int], None], rates: ArrivalRates
+    directory: PieceDirectory,
+    network: PeerNetwork,
+    on_request: Callable[[int], None],
+    rates: ArrivalRates,
+    send_request: RequestSender,
 ) -> AsyncIterator[None]:
     """Serve this node's peer port, together with any other process of the node that does so.
 
@@ -128,7 +134,7 @@ async def serve_peer_port(
     tasks: dict[asyncio.Task[None], Connection] = {}
 
     def start_connection(connection: Connection) -> None:
-        task = asyncio.create_task(_serve_connection(directory, network, connection, on_request, rates))
+        task = asyncio.create_task(_serve_connection(directory, network, connection, on_request, rates, send_request))
         tasks[task] = connection
         task.add_done_callback(tasks.pop)
 
@@ -155,10 +161,14 @@ async def _serve_connection(
     connection: Connection,
     on_request: Callable[[int], None],
     rates: ArrivalRates,
+    send_request: RequestSender,
 ) -> None:
     tasks: set[asyncio.Task[None]] = set()
 
     async def answer_request(request_id: int, request: Request, body: memoryview) -> None:
+        if isinstance(request, messages.StorePiece) and request.source_index in range(len(network.addresses)):
+            with suppress(RefusalError):  # Without the body, the request is refused.
+                _, body = await send_request(request.source_index, messages.ReadChunk(request.begin.piece, 0))
         with suppress(OSError):
             if isinstance(request, messages.ListPieces) and request.generation != network.generation:
                 message = f"the node set has generation {network.generation}, expected {request.generation}"

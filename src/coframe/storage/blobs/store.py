@@ -97,7 +97,8 @@ class BlobStore:
         self._registration.close()
 
     def serve_peers(self) -> AbstractAsyncContextManager[None]:
-        return serve_peer_port(self.directory, self._network, self.peers.record_request, self._receiver.arrival_rates)
+        peers, rates = self.peers, self._receiver.arrival_rates
+        return serve_peer_port(self.directory, self._network, peers.record_request, rates, peers.send_request)
 
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         """Return once ``blob`` survives the loss of any minority of the nodes."""

@@ -1,0 +1,54 @@
+# A congested link between regions
+
+## Problem
+
+With 400 sites, a region whose links carried 20 to 40 Mbit/s cost far more than its loss: `ack_p99_s` was 54 to 107 instead of 8, and up to 72% of the requests failed.
+One link of 100 Mbit/s did the same. On the data path there were four causes:
+
+1. **No majority had evidence.** All bulk bytes go between the two checking regions. Each suspected the other, which gives two votes of five, and the third region's small probes passed.
+2. **The suspicion did not last.** An idle link of 40 Mbit/s passes the recovery probes.
+3. **A site that moved did not escape.** Its new node reported the offset that the slow region held, and then fetched those bytes across the slow link.
+4. **Abandoned pieces kept filling the link** for up to 20 s, and a write that gave up on the other region sent full copies instead.
+
+## Design
+
+- Each API worker reports its pending bytes to each distant node, and the bytes that TCP has acknowledged in the last second. A node reports a region as *congested* if the backlog to each of its nodes is 3 s or more, or if they miss its heartbeats.
+- A node of a third region then sends zeros to both regions for about 2 s, over its own links, which are idle. If one link is three times as fast as the congested one, it names the other region in its heartbeats. The other nodes vote against that region.
+  The same measurement tells a slow region a, a slow region b and one slow link apart. If all links are equally slow, nothing moves.
+- The decision lasts for 120 s, or until the next opening if it is 30 s old. A later decision replaces it, so a wrong one is corrected. It is void while the other nodes are no majority.
+- On an exclusion, both sides reset their bulk connections across the link. The excluded nodes answer `node_busy` for 5 s, and then serve the sites that reach no other node. No upload resumes from their segments.
+- A node that cannot commit for 2 s longer than a majority votes against itself, so it stops the round's deadline no longer. While a majority stalls, a commitment waits instead of being refused by each node in turn.
+- While a distant region is excluded, an answer that has begun to arrive and times out is a `round_timeout`, which has an allowance, and no `audit_timeout`. Its site may be in that region. A forger gains at most that allowance.
+
+| Rejected on paper | Why |
+|---|---|
+| Exclude by a fixed rate or latency | A burst saturates a healthy link too, and so does the loss of a region. The pool would move from link to link, and rebuild its sums each time. |
+| Pick either end, and correct the choice if the next link congests too | It is wrong in half of the cases, and two thirds of the sites then move twice. |
+| Remember each link's rate from earlier congestion | The memory is stale after the link is restored, and then blocks the remedy for the next fault. |
+| Let both ends vote, and the third region only break the tie | When the remaining link saturates, its ends would turn their votes on each other, and the slow region would return. |
+| A probe for the recovery | It must fill the link to tell 100 from 1,000 Mbit/s. Trying the link again in the next round costs one more detection. |
+
+## Raft on a saturated link
+
+`benchmarks.rounds.link_sharing` saturates one emulated link in both directions for 25 s, beside small requests on a connection of their own. A cell has the link's utilization,
+and the 90th percentile and the maximum of the small requests in seconds. The machine was shared, and each `;` separates two runs.
+
+| Pacing | 10 Mbit/s, 70 ms | 40 Mbit/s, 70 ms | 100 Mbit/s, 250 ms | 400 Mbit/s, 250 ms |
+|---|---|---|---|---|
+| 0.5.0 | 0.78, 1.1, 1.9; 0.76, 0.5, 1.2 | 0.88, 1.0, 2.4; 0.87, 1.5, 2.4 | 0.79, 1.3, 2.0; 0.75, 1.3, 2.5 | 0.74, 1.1, 1.7; 0.83, 1.0, 1.8 |
+| **It also limits slow sockets and long queues** | 0.74, 0.5, 1.5; 0.60, 0.4, 0.8 | 0.80, 0.8, 1.4; 0.76, 0.4, 0.9 | 0.63, 1.1, 1.9; 0.69, 0.9, 1.4 | 0.83, 0.8, 1.2; 0.80, 0.6, 1.2 |
+| It steers by the queueing delay (`experiments/delay_based_pacing.patch`) | 0.68, 0.4, 0.7 | 0.80, 0.7, 1.2 | 0.60, 0.6, 1.1 | 0.67, 0.5, 1.0 |
+
+The old limit ignored a socket that sent under 64 kB in an interval, which on a congested link is every socket. Its least rate and its step, times the number of sockets, also exceeded such a link.
+We expected steering by delay to cost no throughput. It cost a fifth at high rates, with each of six sets of parameters. The round trip includes the opposite direction's queue, and BBR probably relearns a rate only slowly after a limit.
+
+## Fewer bytes after a loss
+
+With a region lost, each of the three remaining nodes needs a full copy. The single node of region c sent both of region b's. If that link has a backlog, it now sends one, and the second node reads it from the first,
+checks it against the sender's checksum, and acknowledges it to the sender itself. That halves the bytes from c to b for blobs of 1 to 6 MiB, and costs one round trip. The direction from b to c is unchanged.
+
+A queued commitment probed its node twice a second: 296,000 probes in one run of 1,000 sites. After 2 s it now probes as a long poll does, a quarter as often.
+
+## Results
+
+RESULTS
