@@ -48,11 +48,20 @@ async def serve_requests(connection: Connection) -> None:
         connection.write_frame((await connection.read_frame(DECODER))[0], 0)
 
 
+async def time_request(client: Client, body: memoryview, durations_s: list[float]) -> None:
+    started_at = time.monotonic()
+    try:
+        await client.send_request(body)
+    finally:
+        durations_s.append(time.monotonic() - started_at)
+
+
 async def measure_link(arguments: argparse.Namespace) -> None:
     link = Link(between=("a", "b"), round_trip_ms=arguments.round_trip_ms, mbit_s=arguments.mbit_s)
     run = RunSpec(participant_count=1, real_tcp=True)
     network = EmulatedNetwork(Workload(pool=PoolSpec(regions=("a", "b", "c")), run=run, link=(link,)))
-    loop, tasks, latencies_s, generator = asyncio.get_running_loop(), [], [], random.Random(arguments.seed)
+    loop, generator = asyncio.get_running_loop(), random.Random(arguments.seed)
+    tasks, latencies_s, body_times_s = [], [], []
 
     def create_server_connection() -> Connection:
         return Connection(lambda connection: tasks.append(asyncio.create_task(serve_requests(connection))))
@@ -70,15 +79,8 @@ async def measure_link(arguments: argparse.Namespace) -> None:
             await asyncio.sleep(generator.expovariate(1.5 * arguments.mbit_s * 1e6 / 8 / len(BODY)))
             await permits.acquire()
             client = min(generator.sample(clients, 3), key=lambda client: len(client.replies))
-            tasks.append(task := asyncio.create_task(client.send_request(BODY)))
+            tasks.append(task := asyncio.create_task(time_request(client, BODY, body_times_s)))
             task.add_done_callback(lambda _: permits.release())
-
-    async def send_ping(client: Client) -> None:
-        started_at = time.monotonic()
-        try:
-            await client.send_request(PING_BODY)
-        finally:
-            latencies_s.append(time.monotonic() - started_at)
 
     with tempfile.TemporaryDirectory() as directory:
         async with network.serve(Path(directory, "network.log")):
@@ -89,15 +91,20 @@ async def measure_link(arguments: argparse.Namespace) -> None:
             groups = [await asyncio.gather(*map(connect_client, [i] * arguments.connection_count)) for i in (0, 1)]
             tasks += [asyncio.create_task(send_bodies(clients)) for clients in groups]
             for _ in range(round(arguments.duration_s / PING_INTERVAL_S)):
-                tasks.append(asyncio.create_task(send_ping(ping_client)))
+                tasks.append(asyncio.create_task(time_request(ping_client, PING_BODY, latencies_s)))
                 await asyncio.sleep(PING_INTERVAL_S)
             byte_count = sum(client.connection.count_acknowledged_bytes() for clients in groups for client in clients)
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
     utilization = 8e-6 * byte_count / 2 / arguments.duration_s / arguments.mbit_s
-    quantiles = ", ".join(f"{compute_quantile(latencies_s, fraction):.2f}" for fraction in (0.5, 0.9, 1))
-    print(f"utilization {utilization:.2f}; median, 90th percentile and maximum of the small requests: {quantiles} s")
+    small, bulk = (
+        ", ".join(f"{compute_quantile(values, fraction):.2f}" for fraction in (0.5, 0.9, 1))
+        for values in (latencies_s, body_times_s)
+    )
+    print(
+        f"utilization {utilization:.2f}; median, 90th percentile and maximum of requests: small {small} s, bulk {bulk} s"
+    )
 
 
 def main() -> None:

@@ -156,6 +156,16 @@ def test_saturation_of_the_remaining_link_does_not_bring_the_slow_region_back(ru
     run_scenario(scenario)
 
 
+def test_region_that_checks_is_not_bypassed_for_one_that_does_not(run_scenario):
+    async def scenario(pool):
+        for node in pool.nodes:
+            node.checking_nodes = (2, 3, 4)
+        pool.loaded_link, pool.rates["ab"] = "ab", 5e6
+        assert await pool.record_exclusions(MAX_EXCLUSION_S) == {"a"}
+
+    run_scenario(scenario)
+
+
 def test_wrong_choice_is_corrected(run_scenario):
     """The arbiter measures only what it sends, and region a may be slow in the other direction."""
 

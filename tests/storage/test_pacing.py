@@ -69,6 +69,16 @@ def test_long_queue_without_loss_sets_a_limit():
     assert limit.bytes_per_s == 8_000_000
 
 
+def test_backlogged_socket_that_bbr_keeps_slow_is_restarted_within_a_limit():
+    limit, restart_times_s = PacingLimit(SocketSample(0, 0.3, 0.25, 0, 0)), []
+    for time_s in (0.5, 1.0, 1.5, 2.0):
+        limit.record_sample(SocketSample(time_s, 0.3, 0.25, round(200_000 * time_s), 0, 200_000, 4_000_000))
+        if limit.detect_starvation():
+            restart_times_s.append(time_s)
+            assert limit.bytes_per_s == 600_000
+    assert restart_times_s == [1.5]
+
+
 async def test_socket_gets_the_limit_that_follows_from_its_kernel_counters(monkeypatch):
     samples, is_sampled = [], asyncio.Event()
 

@@ -121,13 +121,14 @@ class LinkCongestion:
         self.bypassed_nodes = nodes if 2 * len(available.keys() - nodes) > len(view.states) else frozenset()
 
     def list_replacement_peers(self, view: HealthView, link: Link, now: float) -> list[str]:
-        """Return the ends of ``link`` with which this node's region could work instead."""
+        """Return the ends of ``link`` with which this node's region could work instead. One that checks has priority."""
         own_region, available = view.get_region(view.node_index), view.list_available_nodes()
         if own_region in link or any(view.get_region(index) in link for index in self.bypassed_nodes):
             return []
+        checking_regions = link.intersection(map(view.get_region, view.checking_nodes))
         return [
             region
-            for region in sorted(link)
+            for region in sorted(checking_regions or link)
             if now - self._congested_at.get(frozenset((own_region, region)), -math.inf) > SLOW_NODE_EXPIRY_S
             and 2 * sum(view.get_region(index) not in link - {region} for index in available) > len(view.states)
         ]
