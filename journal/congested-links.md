@@ -36,11 +36,25 @@ and the 90th percentile and the maximum of the small requests in seconds. The ma
 | Pacing | 10 Mbit/s, 70 ms | 40 Mbit/s, 70 ms | 100 Mbit/s, 250 ms | 400 Mbit/s, 250 ms |
 |---|---|---|---|---|
 | 0.5.0 | 0.78, 1.1, 1.9; 0.76, 0.5, 1.2 | 0.88, 1.0, 2.4; 0.87, 1.5, 2.4 | 0.79, 1.3, 2.0; 0.75, 1.3, 2.5 | 0.74, 1.1, 1.7; 0.83, 1.0, 1.8 |
-| **It also limits slow sockets and long queues** | 0.74, 0.5, 1.5; 0.60, 0.4, 0.8 | 0.80, 0.8, 1.4; 0.76, 0.4, 0.9 | 0.63, 1.1, 1.9; 0.69, 0.9, 1.4 | 0.83, 0.8, 1.2; 0.80, 0.6, 1.2 |
+| It also limits slow sockets and long queues | 0.74, 0.5, 1.5; 0.60, 0.4, 0.8 | 0.80, 0.8, 1.4; 0.76, 0.4, 0.9 | 0.63, 1.1, 1.9; 0.69, 0.9, 1.4 | 0.83, 0.8, 1.2; 0.80, 0.6, 1.2 |
 | It steers by the queueing delay (`experiments/delay_based_pacing.patch`) | 0.68, 0.4, 0.7 | 0.80, 0.7, 1.2 | 0.60, 0.6, 1.1 | 0.67, 0.5, 1.0 |
 
 The old limit ignored a socket that sent under 64 kB in an interval, which on a congested link is every socket. Its least rate and its step, times the number of sockets, also exceeded such a link.
 We expected steering by delay to cost no throughput. It cost a fifth at high rates, with each of six sets of parameters. The round trip includes the opposite direction's queue, and BBR probably relearns a rate only slowly after a limit.
+
+Those rows hid the worse fault. In a pool, single payloads took 20 s while their neighbours took 2, also in 0.5.0. A socket that meets the congestion during its slow start keeps a low estimate and a low limit for tens of seconds,
+and the second row's smaller step made that worse. So the step now grows with the age of the socket's backlog, and BBR is restarted on a socket that it keeps below 70% of its limit. The last figure of a cell is the slowest 4.7 MB, in runs of 30 s:
+
+| Pacing | 100 Mbit/s, 250 ms | 300 Mbit/s, 250 ms |
+|---|---|---|
+| 0.5.0 | 0.76, 1.1, 2.0, 25; 0.78, 1.2, 2.8, 24 | 0.80, 0.9, 1.3, 18; 0.78, 1.0, 1.4, 18 |
+| The restart alone | 0.79, 1.1, 1.8, 21 | 0.80, 0.9, 1.5, 13 |
+| The growing step alone | 0.81, 1.1, 1.4, 19 | 0.81, 1.0, 1.6, 12 |
+| Both | 0.82, 1.3, 2.1, 14 | 0.81, 0.9, 1.3, 10 |
+| **Both, and a queue of 0.2 s counts as congestion** | 0.79, 0.9, 1.8, 15; 0.75, 1.0, 1.4, 15 | 0.74, 0.6, 0.8, 9; 0.80, 0.6, 1.2, 13 |
+| The same with 0.12 s | 0.69, 1.0, 1.6, 20; 0.73, 0.6, 1.2, 14 | 0.63, 0.5, 0.8, 10; 0.71, 0.5, 0.6, 13 |
+
+These are the runs on which the parameters were chosen. Raft still shares the link's queue, so a link whose rate drops a hundredfold stalls it until the exclusion.
 
 ## Fewer bytes after a loss
 
@@ -48,7 +62,3 @@ With a region lost, each of the three remaining nodes needs a full copy. The sin
 checks it against the sender's checksum, and acknowledges it to the sender itself. That halves the bytes from c to b for blobs of 1 to 6 MiB, and costs one round trip. The direction from b to c is unchanged.
 
 A queued commitment probed its node twice a second: 296,000 probes in one run of 1,000 sites. After 2 s it now probes as a long poll does, a quarter as often.
-
-## Results
-
-RESULTS

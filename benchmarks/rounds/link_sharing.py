@@ -102,9 +102,7 @@ async def measure_link(arguments: argparse.Namespace) -> None:
         ", ".join(f"{compute_quantile(values, fraction):.2f}" for fraction in (0.5, 0.9, 1))
         for values in (latencies_s, body_times_s)
     )
-    print(
-        f"utilization {utilization:.2f}; median, 90th percentile and maximum of requests: small {small} s, bulk {bulk} s"
-    )
+    print(f"utilization {utilization:.2f}; median, 90th percentile and maximum: small {small} s, bulk {bulk} s")
 
 
 def main() -> None:

@@ -121,7 +121,7 @@ class LinkCongestion:
         self.bypassed_nodes = nodes if 2 * len(available.keys() - nodes) > len(view.states) else frozenset()
 
     def list_replacement_peers(self, view: HealthView, link: Link, now: float) -> list[str]:
-        """Return the ends of ``link`` with which this node's region could work instead. One that checks has priority."""
+        """Return the ends of ``link`` with which this node's region could work, preferably one that checks."""
         own_region, available = view.get_region(view.node_index), view.list_available_nodes()
         if own_region in link or any(view.get_region(index) in link for index in self.bypassed_nodes):
             return []
