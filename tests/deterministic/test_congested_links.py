@@ -29,6 +29,7 @@ class Pool:
     def __init__(self) -> None:
         self.rates = dict(HEALTHY_RATES)
         self.loaded_link: str | None = None
+        self.pending_bytes = PENDING_BYTES
         self.silent_links: set[str] = set()
         self.views = [
             SimpleNamespace(
@@ -58,7 +59,7 @@ class Pool:
             return round(self.rates[get_link(index, other)] / sender_count / REGIONS.count(REGIONS[other]))
 
         others = [other for other in range(len(REGIONS)) if get_link(index, other) in links]
-        return tuple(LinkLoad(other, PENDING_BYTES, get_share(other), 10_000) for other in others)
+        return tuple(LinkLoad(other, self.pending_bytes, get_share(other), 10_000) for other in others)
 
     async def _run_node(self, index: int) -> None:
         async def report_loads() -> None:
@@ -123,7 +124,8 @@ def test_pool_works_without_one_end_of_a_congested_link(run_scenario, loaded_lin
         pool.loaded_link, pool.rates = loaded_link, HEALTHY_RATES | slow_rates
         assert await pool.record_exclusions(MAX_EXCLUSION_S) == {expected_region}
         assert pool.list_excluded_regions() == {expected_region}
-        pool.loaded_link = None  # The idle link must not bring the region back during the round.
+        # The idle link must not bring the region back during the round's uploads.
+        pool.loaded_link, pool.pending_bytes = "abc".replace(expected_region, ""), 1000
         await asyncio.sleep(60)
         assert pool.list_excluded_regions() == {expected_region}
         for view in pool.views:
@@ -162,6 +164,17 @@ def test_region_that_checks_is_not_bypassed_for_one_that_does_not(run_scenario):
             node.checking_nodes = (2, 3, 4)
         pool.loaded_link, pool.rates["ab"] = "ab", 5e6
         assert await pool.record_exclusions(MAX_EXCLUSION_S) == {"a"}
+
+    run_scenario(scenario)
+
+
+def test_region_returns_within_10_s_of_the_last_upload(run_scenario):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates["ab"] = "ab", 5e6
+        assert await pool.record_exclusions(MAX_EXCLUSION_S) == {"b"}
+        pool.loaded_link = None
+        await asyncio.sleep(10)
+        assert pool.list_excluded_regions() == {""}
 
     run_scenario(scenario)
 

@@ -17,6 +17,7 @@ MIN_BACKLOG_S = 1.5 * FAILURE_TIMEOUT_S  # The pending bytes, divided by the thr
 MIN_BUSY_S, SLOW_START_ROUND_TRIP_COUNT = MIN_LAG_S / 2, 6
 MIN_RATE_GAIN = 3  # The third region must fetch and evaluate the round's earlier deltas.
 MAX_BYPASS_S = 4 * SLOW_NODE_EXPIRY_S  # After ``SLOW_NODE_EXPIRY_S``, the next opening also ends a bypass.
+MAX_IDLE_BYPASS_S = 4 * FAILURE_TIMEOUT_S  # Without an upload, or a report of one of the region's links.
 
 Link = frozenset[str]
 """Two regions."""
@@ -75,10 +76,13 @@ class LinkCongestion:
         self._congested_at: dict[Link, float] = {}
         self._reported_at: dict[Link, float] = {}  # By any one node.
         self._decided_at, self._decided_round_number = -math.inf, 0
+        self._needed_at = -math.inf
         self._sequence_number = 0
 
     def record_loads(self, worker_index: int, loads: tuple[LinkLoad, ...], now: float) -> None:
         self._loads[worker_index] = now, loads
+        if any(load.pending_bytes or load.bytes_per_s for load in loads):
+            self._needed_at = now
 
     def update_state(
         self,
@@ -113,10 +117,12 @@ class LinkCongestion:
         sequence_number, region = max(bypasses, default=(0, None))
         self._sequence_number = max(self._sequence_number, sequence_number)
         lifetime_s = MAX_BYPASS_S if round_number == self._decided_round_number else SLOW_NODE_EXPIRY_S
-        if self.own_bypass and (
-            self.own_bypass.sequence_number < sequence_number or now - self._decided_at > lifetime_s
-        ):
-            self.own_bypass = None
+        if self.own_bypass is not None:
+            if any(self.own_bypass.region in link for link in reported):
+                self._needed_at = now
+            is_expired = now - self._decided_at > lifetime_s or now - self._needed_at > MAX_IDLE_BYPASS_S
+            if is_expired or self.own_bypass.sequence_number < sequence_number:
+                self.own_bypass = None
         nodes = frozenset(() if region is None else view.list_region_nodes(region))
         self.bypassed_nodes = nodes if 2 * len(available.keys() - nodes) > len(view.states) else frozenset()
 
@@ -135,4 +141,4 @@ class LinkCongestion:
 
     def bypass_region(self, region: str, round_number: int, now: float) -> None:
         self.own_bypass = RegionBypass(self._sequence_number + 1, region)
-        self._decided_at, self._decided_round_number = now, round_number
+        self._decided_at, self._needed_at, self._decided_round_number = now, now, round_number

@@ -166,9 +166,9 @@ async def _serve_connection(
     tasks: set[asyncio.Task[None]] = set()
 
     async def answer_request(request_id: int, request: Request, body: memoryview) -> None:
-        if isinstance(request, messages.StorePiece) and request.source_index in range(len(network.addresses)):
-            with suppress(RefusalError):  # Without the body, the request is refused.
-                _, body = await send_request(request.source_index, messages.ReadChunk(request.begin.piece, 0))
+        if isinstance(request, messages.StorePiece) and (source_index := request.source_index) is not None:
+            with suppress(RefusalError, KeyError):  # The latter for an unknown node. A missing body is refused.
+                _, body = await send_request(source_index, messages.ReadChunk(request.begin.piece, 0))
         with suppress(OSError):
             if isinstance(request, messages.ListPieces) and request.generation != network.generation:
                 message = f"the node set has generation {network.generation}, expected {request.generation}"
