@@ -179,6 +179,17 @@ def test_region_returns_within_10_s_of_the_last_upload(run_scenario):
     run_scenario(scenario)
 
 
+def test_election_does_not_delay_a_bypass(run_scenario):
+    async def scenario(pool):
+        pool.loaded_link, pool.rates["ab"] = "ab", 5e6
+        for view in pool.views:
+            view.has_contact = False
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        assert all(node.detector.congestion.bypassed_nodes == {2, 3} for node in pool.nodes)
+
+    run_scenario(scenario)
+
+
 def test_wrong_choice_is_corrected(run_scenario):
     """The arbiter measures only what it sends, and region a may be slow in the other direction."""
 

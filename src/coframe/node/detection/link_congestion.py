@@ -46,14 +46,14 @@ def find_congested_regions(
     )
 
 
-def find_congested_links(view: HealthView, available: Mapping[int, Heartbeat]) -> dict[Link, int]:
-    """Return the bytes a second, in its faster direction, of each congested link between two available regions.
+def find_congested_links(view: HealthView, answering: Mapping[int, Heartbeat]) -> dict[Link, int]:
+    """Return the bytes a second, in its faster direction, of each congested link between two answering regions.
 
     The report of only one node of a region may be due to that node's own link.
     """
-    node_counts = Counter(map(view.get_region, available))
+    node_counts = Counter(map(view.get_region, answering))
     rates: defaultdict[tuple[str, str], list[int]] = defaultdict(list)
-    for index, heartbeat in available.items():
+    for index, heartbeat in answering.items():
         for region, bytes_per_s in heartbeat.congested_regions:
             rates[view.get_region(index), region].append(bytes_per_s)
     return {
@@ -92,11 +92,13 @@ class LinkCongestion:
         round_number: int,
         now: float,
     ) -> None:
-        """``silent_nodes`` have stopped answering this node's heartbeats."""
+        """``silent_nodes`` have stopped answering this node's heartbeats.
+
+        A node without a metadata quorum counts too, since a congested link can cause an election.
+        """
         loads = (load for at, items in self._loads.values() if now - at <= REPORT_LIFETIME_S for load in items)
         self.congested_regions = find_congested_regions(view, loads, silent_nodes)
-        available = {index: heartbeat for index, heartbeat in answering.items() if heartbeat.is_available}
-        self.congested_links = find_congested_links(view, available)
+        self.congested_links = find_congested_links(view, answering)
         self._congested_at |= dict.fromkeys(self.congested_links, now)
         # One node's word alone excludes no region: another region must have reported the link.
         reported = {
@@ -124,11 +126,11 @@ class LinkCongestion:
             if is_expired or self.own_bypass.sequence_number < sequence_number:
                 self.own_bypass = None
         nodes = frozenset(() if region is None else view.list_region_nodes(region))
-        self.bypassed_nodes = nodes if 2 * len(available.keys() - nodes) > len(view.states) else frozenset()
+        self.bypassed_nodes = nodes if 2 * len(answering.keys() - nodes) > len(view.states) else frozenset()
 
-    def list_replacement_peers(self, view: HealthView, link: Link, now: float) -> list[str]:
+    def list_replacement_peers(self, view: HealthView, answering: Collection[int], link: Link, now: float) -> list[str]:
         """Return the ends of ``link`` with which this node's region could work, preferably one that checks."""
-        own_region, available = view.get_region(view.node_index), view.list_available_nodes()
+        own_region = view.get_region(view.node_index)
         if own_region in link or any(view.get_region(index) in link for index in self.bypassed_nodes):
             return []
         checking_regions = link.intersection(map(view.get_region, view.checking_nodes))
@@ -136,7 +138,7 @@ class LinkCongestion:
             region
             for region in sorted(checking_regions or link)
             if now - self._congested_at.get(frozenset((own_region, region)), -math.inf) > SLOW_NODE_EXPIRY_S
-            and 2 * sum(view.get_region(index) not in link - {region} for index in available) > len(view.states)
+            and 2 * sum(view.get_region(index) not in link - {region} for index in answering) > len(view.states)
         ]
 
     def bypass_region(self, region: str, round_number: int, now: float) -> None:

@@ -58,20 +58,15 @@ class LinkArbiter:
                 view, now = self._heartbeats.get_health_view(), time.monotonic()
                 # A region that has just returned must not displace one that works.
                 has_returned = now - self._detector.isolated_at < SLOW_NODE_EXPIRY_S / 2
-                is_first = view.node_index == min(
-                    set(view.list_region_nodes(view.get_region(view.node_index))) & set(view.list_available_nodes()),
-                    default=None,
-                )
-                if (
-                    is_first
-                    and not has_returned
-                    and (regions := self._congestion.list_replacement_peers(view, link, now))
-                ):
+                answering = self._heartbeats.get_answering_nodes().keys()
+                is_first = view.node_index == min(answering & view.list_region_nodes(view.get_region(view.node_index)))
+                regions = self._congestion.list_replacement_peers(view, answering, link, now)
+                if is_first and regions and not has_returned:
                     await self._arbitrate_link(link, regions)
 
     async def _arbitrate_link(self, link: Link, regions: Sequence[str]) -> None:
         view, congestion = self._heartbeats.get_health_view(), self._congestion
-        nodes = [index for index in view.list_available_nodes() if view.get_region(index) in regions]
+        nodes = [index for index in self._heartbeats.get_answering_nodes() if view.get_region(index) in regions]
         body, started_at = memoryview(bytes(PROBE_SIZE)), time.monotonic()
         slow_start_s = SLOW_START_ROUND_TRIP_COUNT * max(map(view.get_round_trip_s, nodes), default=0)
         min_duration_s = max(MIN_PROBE_S, HEARTBEAT_INTERVAL_S + slow_start_s)
