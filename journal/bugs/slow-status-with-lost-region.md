@@ -16,6 +16,20 @@
 | The command chose its node by its key, wherever that node was, and synchronized the log first. | Every command probes all nodes and starts on one of the first that are ready. The status is requested during the synchronization, and again if that met a recovery. |
 | The command imported NumPy for one function that joins names: 0.3 s. | `replay/names.py`. |
 
+**Measured.** Five nodes, 400 members and the emulated links shared 3 cores of a busy machine. The pool was idle. Times are seconds, with the command's start. Release 0.5.0 was not rerun.
+
+| `pool status` | Runs | First version | With open connections and a shorter wait for the links |
+|---|---|---|---|
+| Healthy, from each region | 12 | 1.0 to 1.9 | 1.0 to 1.4 |
+| Region c at 4 Mbit/s and congested, from a and b | 8 | 1.7 to 3.7 | 1.0 to 2.6 |
+| Region c cut off for 6 s in 15, from a and b | 14 | 1.0 to 2.5 | 1.0 to 2.5 |
+| Region a lost, from each region | 9 | 1.7 to 5.3 | 1.7 to 2.9 |
+
+While a test suite ran on the same cores, the status took up to 3.7 s with region a lost, and twice 6.5 s after the delays were removed, which is unexplained. One scrape of 12 then lacked the pool's metrics. Without that load, all 12 had them.
+
+From region c, healthy and with region a lost: `pool members` takes 1.3 and 2.0 s, and `pool nodes` 2.3 and 3.2 s. `pool explain` takes 6 and 12 s, since it follows a chain of records, each of which needs its own request.
+`pool enroll` takes 9 s for 400 members, and 32 s for 1,500 with region a lost: each 500 still need about ten reads in sequence and two writes, whose order the approvals and the signed requests rely on.
+
 **Rejected.** A context variable for the revision would have needed no change in the callers, but a cached task that a request starts would inherit it and give old values to other requests.
 Sending the status request to all nodes needs no choice of a node, but the log's synchronization still does.
 
