@@ -299,6 +299,22 @@ def test_the_leadership_does_not_follow_the_congestion_that_it_causes():
     assert select_connecting_leader(0, statuses) is None
 
 
+def test_slow_reads_over_a_timely_link_do_not_complete_a_stalled_majority():
+    """Node 3 leads. Region a lags behind a congested link, and a read of the distant node 4 is pending."""
+    statuses = Network(5, {(near, far): SLOW for near in (0, 1) for far in (2, 3)}).build_running_statuses(3)
+    statuses[4] = replace(statuses[4], stall=Stall(3, STALL_MS))
+    assert not list_election_candidates(0, statuses, range(5), STALL_TIMEOUT_S)
+
+
+def test_an_excluded_region_neither_campaigns_nor_gets_the_leadership():
+    """A link with a low rate and a short queue passes every probe in time."""
+    statuses = Network(5, {(near, far): SLOW for near in (2, 3) for far in (0, 1, 4)}).build_running_statuses(3)
+    statuses[:2] = (replace(status, is_excluded=True) for status in statuses[:2])
+    assert not any(list_election_candidates(index, statuses, range(5), STALL_TIMEOUT_S) for index in range(5))
+    statuses = Network(3, {(0, 1): CUT}).build_running_statuses(0)
+    assert select_connecting_leader(0, [*statuses[:2], replace(statuses[2], is_excluded=True)]) is None
+
+
 def test_a_leader_is_late_for_a_node_whose_peers_find_it_late():
     """The longer a link, the longer a queue that still counts as timely."""
     statuses = Network(5, {(near, far): SLOW for near in (0, 1) for far in (2, 3)}).build_running_statuses(2)

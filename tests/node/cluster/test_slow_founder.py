@@ -135,7 +135,7 @@ async def test_the_probe_timeout_grows_with_the_election_timeout_and_the_round_t
         round_trip_s=round_trip_s,
         reads=ReadMonitor(),
         record_leader=AsyncMock(),
-        has_late_leader=False,
+        has_late_link_to_leader=False,
     )
     monkeypatch.setattr(member_module, "wait_for_tick", AsyncMock(side_effect=InterruptedError))
     monkeypatch.setattr(member_module, "fetch_voter_view", AsyncMock(side_effect=UnavailableError("no leader")))

@@ -54,6 +54,7 @@ class MemberStatus(Message, frozen=True):
     repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
     links: tuple[Link, ...] = ()  # By node index.
     stall: Stall | UnsetType = UNSET
+    is_excluded: bool | UnsetType = UNSET  # By the failure detector, which also measures the rate of a link.
     version: Literal[1] = 1
 
     @property

@@ -47,6 +47,8 @@ class LeaderChanger:
 
     async def handle_transfer(self, request: TransferRequest) -> None:
         state = self._state
+        if request.is_slow:
+            state.excluded_until = time.monotonic() + FAILOVER_S
         index = select_successor(state.settings.node_index, state.list_statuses(), request.candidates, request.is_slow)
         if index is not None:
             await self._transfer_leadership(index, "slow" if request.is_slow else "remote")

@@ -36,7 +36,8 @@ def list_election_candidates(
 ) -> list[int]:
     """Return the voters with a timely link to this node that have stalled for ``timeout_s`` under its last leader.
 
-    The list is empty unless they are a majority that includes this node. That leader is never in it.
+    The list is empty unless they are a majority that includes this node. That leader is never in it. A node does not
+    count if it is itself slow, or if its link to the leader is timely and its reads are only slow.
     """
     if (own := statuses[node_index]) is None or not own.stall or own.stall.leader_index == node_index:
         return []
@@ -47,6 +48,8 @@ def list_election_candidates(
         and status.stall
         and status.stall.leader_index == own.stall.leader_index
         and status.stall.duration_ms >= 1000 * timeout_s
+        and not status.is_excluded
+        and not (status.has_quorum and own.stall.leader_index in list_timely_nodes(status, ELECTION_LINK_AGE_S))
     }
     is_majority = node_index in stalled and 2 * len(stalled) > len(voter_indices)
     return sorted(stalled - {own.stall.leader_index}) if is_majority else []
@@ -70,7 +73,7 @@ def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | Non
     """
     served, successors = list_timely_nodes(statuses[leader_index], LEADER_LINK_AGE_S), []
     for index in sorted(served):
-        if (status := statuses[index]) and status.has_quorum:
+        if (status := statuses[index]) and status.has_quorum and not status.is_excluded:
             timely = list_timely_nodes(status, SUCCESSOR_LINK_AGE_S)
             gained = list_timely_nodes(status, STABLE_LINK_AGE_S) - served
             if len(timely) > len(served) and any(status.links[other].lacks_quorum for other in gained):

@@ -429,7 +429,7 @@ class EtcdMember:
             with suppress(UnavailableError):
                 if status is not None:
                     await state.record_leader(self._gateway, status)
-                    state.reads.record_success(state.round_trip_s, state.has_late_leader)
+                    state.reads.record_success(state.round_trip_s, state.has_late_link_to_leader)
                 observed = await fetch_voter_view(self._gateway, self._epoch, status, self._applied_voters)
                 self._applied_voters = observed
                 state.member, state.applied_index = replace(state.member, voters=observed[0]), observed[1]

@@ -26,10 +26,10 @@ class ReadMonitor:
         self._probe_started_at = time.monotonic()
         self._stalled_since = min(self._stalled_since, self._probe_started_at)
 
-    def record_success(self, round_trip_s: float, has_late_leader: bool) -> None:
+    def record_success(self, round_trip_s: float, has_late_link: bool) -> None:
         """Across a congested link some reads still succeed, so there only a fast one ends the stall."""
         duration_s = time.monotonic() - self._probe_started_at
-        if not has_late_leader or duration_s < OVERDUE_READ_S + OVERDUE_ROUND_TRIP_COUNT * round_trip_s:
+        if not has_late_link or duration_s < OVERDUE_READ_S + OVERDUE_ROUND_TRIP_COUNT * round_trip_s:
             self._stalled_since = math.inf
 
     def record_leader(self, leadership: tuple[str, str], leader_index: int | None, is_late: bool) -> None:

@@ -1,8 +1,10 @@
 """What a supervisor knows of the pool's nodes, and what it tells the other supervisors."""
 
 import asyncio
+import math
 import secrets
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
@@ -16,7 +18,7 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.certificates import append_advice, describe_invalid_certificate
 from coframe.node.detection.round_trips import MIN_SAMPLE_COUNT, RoundTripEstimator
 from coframe.node.etcd.guard import Link, MemberStatus, Statuses
-from coframe.node.etcd.leader_rules import is_leader_late
+from coframe.node.etcd.leader_rules import ELECTION_LINK_AGE_S, is_leader_late, list_timely_nodes
 from coframe.node.etcd.link_monitor import LinkMonitor
 from coframe.node.etcd.quorum import PROBE_TIMEOUT_S
 from coframe.node.etcd.read_monitor import ReadMonitor
@@ -60,6 +62,7 @@ class SupervisorState:
         self.applied_index = 0  # Of the running member's Raft log, at its last probe.
         self._round_trips: RoundTrips = defaultdict(RoundTripEstimator)
         self.session = session
+        self.excluded_until = -math.inf  # The core worker renews it while the failure detector excludes this node.
         self.reads = ReadMonitor()  # Of the running member.
         self._links = LinkMonitor(session, self._round_trips, lambda status: self.is_other_pool(status.pool_id))
         self._pool_id: str | None = None
@@ -110,11 +113,14 @@ class SupervisorState:
         return True
 
     def build_status(self) -> MemberStatus:
-        stall = self.reads.build_stall(self.round_trip_s)
-        status = replace(self.member, pool_id=self.get_pool_id() or UNSET, links=self._list_links(), stall=stall)
+        status = replace(self._build_link_status(), pool_id=self.get_pool_id() or UNSET)
         if self.node_set.generation == 0:
             return status
         return replace(status, node_set=self.node_set, repaired_generation=self._read_repaired_generation())
+
+    def _build_link_status(self) -> MemberStatus:
+        stall, is_excluded = self.reads.build_stall(self.round_trip_s), time.monotonic() < self.excluded_until
+        return replace(self.member, links=self._list_links(), stall=stall, is_excluded=is_excluded or UNSET)
 
     def _has_peers(self) -> bool:
         return len(self.node_set.nodes) > 1 and is_listed(self.settings, self.node_set.nodes)
@@ -126,6 +132,10 @@ class SupervisorState:
     @property
     def has_late_leader(self) -> bool:
         return self._is_late(self.reads.leader_index)
+
+    @property
+    def has_late_link_to_leader(self) -> bool:
+        return self.reads.leader_index not in list_timely_nodes(self._build_link_status(), ELECTION_LINK_AGE_S)
 
     def _list_links(self) -> tuple[Link, ...]:
         return self._links.list_links(self.node_set.nodes, self.settings.node_index) if self._has_peers() else ()
@@ -150,7 +160,7 @@ class SupervisorState:
 
     def list_statuses(self) -> list[MemberStatus | None]:
         """Return the own status, and the other nodes' replies to their last probe. It reads no file."""
-        own = replace(self.member, links=self._list_links(), stall=self.reads.build_stall(self.round_trip_s))
+        own = self._build_link_status()
         statuses = enumerate(self._links.list_statuses(self.node_set.nodes))
         return [own if index == self.settings.node_index else status for index, status in statuses]
 

@@ -59,11 +59,11 @@ async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
 
 
 async def _request_transfer(runtime: NodeRuntime, request: TransferRequest) -> None:
-    """It does nothing unless this node's member leads. The supervisor knows the links, and so selects the successor."""
+    """The supervisor knows the links, and so selects the successor. It also learns that this node is slow."""
     directory = NodeDirectory(runtime.directory)
     with suppress(UnavailableError, OSError):
         async with aclosing(EtcdGateway.connect_socket(directory.etcd_socket_path)) as gateway:
-            if not await is_member_leader(gateway):
+            if not request.is_slow and not await is_member_leader(gateway):
                 return
         ssl_context = directory.create_node_client_context()
         await call_supervisor(runtime.settings.address.supervisor_url, ssl_context, TRANSFER_METHOD, NoneType, request)
