@@ -279,7 +279,7 @@ def test_one_failed_probe_beside_a_congested_region_forces_no_election():
 def test_only_voters_count_during_a_change(voter_count, stalled_nodes, expected):
     statuses = Network(5, {}).build_running_statuses(0)
     for index in stalled_nodes:
-        statuses[index] = replace(statuses[index], stall=Stall(0, STALL_MS))
+        statuses[index] = replace(statuses[index], has_quorum=False, stall=Stall(0, STALL_MS))
     assert list_election_candidates(1, statuses, range(voter_count), STALL_TIMEOUT_S) == expected
 
 
