@@ -10,4 +10,4 @@
 
 **Test.** `tests/model/test_robot_exports.py::test_torch_module_refuses_the_arguments_that_the_python_api_refuses`
 
-**Cost.** Each step reads one Boolean from the device. A plain branch on it broke `torch.vmap`, so the check has a batching rule.
+**Cost.** Each step reads one Boolean from the device. A plain branch on it broke `torch.vmap`, so the check has a batching rule. It also [broke graph capture](torch-check-breaks-graph-capture.md).

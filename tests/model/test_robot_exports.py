@@ -256,3 +256,22 @@ def test_torch_module_refuses_the_arguments_that_the_python_api_refuses(tmp_path
     assert torch.vmap(torch.func.jacrev(module, 1))(latents, actions).shape == (2, model.latent_width, 3)
     with pytest.raises(ShapeError, match="NaN"):
         torch.vmap(module)(latents, actions + np.nan)
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore:.*torch.jit.*deprecated", "ignore:Converting a tensor")
+def test_torch_module_can_be_captured_as_a_graph(tmp_path):
+    torch = pytest.importorskip("torch")
+    from coframe.model.torch_module import TorchWorldModel
+
+    module = TorchWorldModel(model := export_both(tmp_path, TWO_CAMERA_STEM)[0])
+    examples, arguments = ((torch.zeros(count, model.latent_width), torch.ones(count, 3)) for count in (2, 5))
+    torch.jit.trace(module, examples).save(path := str(tmp_path / "traced.pt"))
+    for graph in (
+        torch.jit.load(path),
+        torch.export.export(module, examples, dynamic_shapes=({0: torch.export.Dim("batch")},) * 2).module(),
+        torch.compile(module, backend="eager", fullgraph=True),
+        torch.compile(torch.vmap(module), backend="eager", fullgraph=True),
+    ):
+        torch.testing.assert_close(graph(*arguments), module(*arguments))
+        assert graph(arguments[0], arguments[1] + np.nan).isnan().all()

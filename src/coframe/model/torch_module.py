@@ -15,6 +15,11 @@ def _get_attribute_name(tensor_name: str) -> str:
     return tensor_name.replace(".", "_")
 
 
+def _is_capturing() -> bool:
+    """Whether a graph is being recorded. It cannot branch on a tensor's values, and its sizes can be symbolic."""
+    return bool(torch.compiler.is_compiling() or torch.jit.is_tracing())
+
+
 class _TorchBackend:
     """A rounding passes its gradient through unchanged."""
 
@@ -43,7 +48,8 @@ class _TorchBackend:
         return torch.maximum(first, second)
 
     def join_columns(self, parts: Sequence[Tensor]) -> Tensor:
-        shape = broadcast_axes("latents and actions", *(tuple(part.shape[:-1]) for part in parts))
+        shapes = [tuple(part.shape[:-1]) for part in parts]
+        shape = torch.broadcast_shapes(*shapes) if _is_capturing() else broadcast_axes("latents and actions", *shapes)
         return torch.cat([part.expand(*shape, -1) for part in parts], -1)
 
 
@@ -117,7 +123,8 @@ class TorchWorldModel(nn.Module):  # type: ignore[misc]
     def predict_step(self, latents: Tensor, actions: Tensor) -> Tensor:
         current = self._convert_vectors("latents", latents, self.numpy_model.latent_width)
         values = self._convert_vectors("actions", actions, self.numpy_model.action_width)
-        _FiniteActionCheck.apply(_TorchBackend(self).mask_columns(values.detach(), "stem.action.scale"))
+        if not _is_capturing():
+            _FiniteActionCheck.apply(_TorchBackend(self).mask_columns(values.detach(), "stem.action.scale"))
         return self._create_arithmetic().predict_step(current, values)
 
     def predict_rollout(self, latents: Tensor, actions: Tensor) -> Tensor:
