@@ -6,7 +6,7 @@
 
 **Cause.** Neither format has a checksum by default, and a robot that stops also logs zeros.
 
-**Fix.** **Partly open.** An HDF5 episode now ends before inner rows of the fill value if three columns jump to that value and back by over four times their largest other step, as joint positions do. `zero_rows_are_recorded` reads them. Treating all inner rows of zeros so would need that assumption from every site that commands velocities.
+**Fix.** **Partly open.** An HDF5 episode now ends before inner rows of the fill value if three columns otherwise stay over four times their largest step away from that value, as joint positions do. A jump alone [also matched velocities](enable-switch-ends-episode.md). `zero_rows_are_recorded` reads them. Treating all inner rows of zeros so would need that assumption from every site that commands velocities.
 
 Still unseen: unwritten rows that resemble a stop, and overwritten video bytes. Untried: store a hash of each clip at its first read, which finds only later damage.
 

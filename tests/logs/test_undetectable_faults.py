@@ -79,11 +79,8 @@ def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage-without-checksum: a stop has the same zeros")
 def test_unwritten_hdf5_action_rows_between_written_ones_are_found(tmp_path):
-    writers.write_aloha(tmp_path, (30,))
-    with h5py.File(tmp_path / "episode_0.hdf5", "a") as file:
-        values = file.pop("action")[:]
-        actions = file.create_dataset("action", values.shape, values.dtype)
-        actions[:10], actions[20:] = values[:10], values[20:]
+    velocities = np.sin(np.arange(1, 31)[:, None] / [5, 7, 9])
+    write_interrupted_actions(tmp_path, velocities, [slice(10), slice(20, 30)])
     assert list_offered_assumptions(tmp_path) == ["zero_rows_are_recorded"]
 
 
@@ -105,8 +102,13 @@ def test_episode_ends_before_unwritten_hdf5_rows_between_joint_positions(tmp_pat
 
 @pytest.mark.parametrize(
     "speeds",
-    [[1] * 10 + [0] * 10 + [1] * 10, [*np.linspace(0.9, 1, 10), *[0] * 10, *np.linspace(0.1, 1, 10)]],
-    ids=["keyboard", "emergency stop"],
+    [
+        [1] * 10 + [0] * 10 + [1] * 10,
+        [*np.linspace(0.9, 1, 10), *[0] * 10, *np.linspace(0.1, 1, 10)],
+        [*np.linspace(0.1, 1, 10), *[0] * 10, *np.linspace(1, 0.9, 10)],
+        [*np.linspace(0.9, 1, 5), *[0] * 5, *np.linspace(1, -1, 20)],
+    ],
+    ids=["keyboard", "emergency stop", "enable switch after a start from rest", "enable switch before a reversal"],
 )
 def test_stop_between_velocity_commands_is_read(tmp_path, speeds):
     write_interrupted_actions(tmp_path, np.outer(speeds, [1.0, -0.5, 0.2]), [slice(30)])

@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 KEY_SIZE = 16
 MIN_FREE_SIZE = 16 << 20  # Of the file system, in addition to `reserved_size`.
-READER_VERSION = 13  # Increases whenever a reader returns other frames, actions or episodes for the same files.
+READER_VERSION = 14  # Increases whenever a reader returns other frames, actions or episodes for the same files.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _SCHEMA = """
 PRAGMA auto_vacuum = FULL;

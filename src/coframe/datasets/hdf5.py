@@ -62,8 +62,8 @@ _LIBERO_CONVENTIONS = {  # Whether a row's action precedes its frame, and whethe
     "libero_replayed_upright": (False, False),
 }
 _METADATA_CACHE_BYTES = 256 << 10
-_MIN_JUMP_RATIO = 4  # Of a column's step to or from the fill value, to its largest step between other rows.
-_MIN_JUMP_COLUMN_COUNT = 3  # A stop can be that abrupt in the two velocities of a wheeled base.
+_MIN_JUMP_RATIO = 4  # Of a column's least distance from the fill value, to its largest step, both in the other rows.
+_MIN_JUMP_COLUMN_COUNT = 3  # The two velocities of a wheeled base can stay that far from zero.
 
 
 def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
@@ -212,9 +212,9 @@ def _find_written_rows(dataset: h5py.Dataset) -> range:
 
 
 def _find_unwritten_gap(dataset: h5py.Dataset, rows: range) -> range | None:
-    """Return the first run of `rows` with only the fill value that interrupts smooth values.
+    """Return the first run of `rows` with only the fill value, if smooth columns stay far from it in all other rows.
 
-    A robot that stops also logs zeros, but it slows down before or accelerates afterwards.
+    A robot that stops also logs zeros, even abruptly. But its velocities are near zero at any start or reversal.
     """
     if not rows or not dataset.size:
         return None
@@ -224,11 +224,11 @@ def _find_unwritten_gap(dataset: h5py.Dataset, rows: range) -> range | None:
         return None
     steps = np.abs(np.diff(values, axis=0))
     max_steps = steps[~(is_filled[1:] | is_filled[:-1])].max(axis=0, initial=0)
-    is_jump = (steps > _MIN_JUMP_RATIO * max_steps) & (max_steps > 0)
-    for before, last in np.flatnonzero(np.diff(is_filled)).reshape(-1, 2).tolist():
-        if (is_jump[before] & is_jump[last]).sum() >= _MIN_JUMP_COLUMN_COUNT:
-            return rows[before + 1 : last + 1]
-    return None
+    min_distances = np.abs(values[~is_filled] - dataset.fillvalue).min(axis=0, initial=np.inf)
+    if ((min_distances > _MIN_JUMP_RATIO * max_steps) & (max_steps > 0)).sum() < _MIN_JUMP_COLUMN_COUNT:
+        return None
+    before, last = np.flatnonzero(np.diff(is_filled))[:2].tolist()
+    return rows[before + 1 : last + 1]
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:
