@@ -6,7 +6,7 @@
 
 **Cause.** Episodes are recognized by exact hashes, and sampled logs store only those of the episodes that were scored.
 
-**Fix.** The keys of named episodes are stored, so their exact copies are recognized in every later batch. Each batch also compares its training episodes with the scored episodes of equal length: first the middle 64 actions, then three frames at 16 by 16 pixels. One that is near in both is left out and named. Over two matches are runs of a script, and stay. Nothing is stored, because only the evaluation batch is scored.
+**Fix.** The keys of named episodes are stored, so their exact copies are recognized in every later batch. Each batch also compares its training episodes with the scored episodes of equal length: first the middle 64 actions, then three frames at 16 by 16 pixels. One that is near in both is left out and named, [unless the site needs it](near-copies-take-site-below-minimum.md). Over two matches are runs of a script, and stay. Nothing is stored, because only the evaluation batch is scored.
 
 Distances on the six real episodes, relative to the original's own variation:
 

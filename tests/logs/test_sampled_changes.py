@@ -455,6 +455,17 @@ def test_changed_copy_is_in_no_training_batch_but_another_run_of_its_actions_is(
     assert run_frames & frames and copied_frames.isdisjoint(frames)
 
 
+@pytest.mark.parametrize(("min_episode_count", "expected_counts"), [(0, (8, 2)), (8.5, (10, 0))])
+def test_near_copies_do_not_take_a_site_below_its_minimum(tmp_path, min_episode_count, expected_counts):
+    write_files(tmp_path / "logs", range(6))
+    for path in sorted(tmp_path.glob("logs/0/*")):
+        write_changed_copy(path, path.with_stem(f"copy_{path.stem}"))
+    for _ in range(2):
+        with open_source(tmp_path, min_transition_count=int(min_episode_count * (FRAME_COUNT - 1))) as source:
+            training_count = source.fill_cache(10**6, b"") / (FRAME_COUNT - 1)
+            assert (training_count, source.held_out_episode_count) == expected_counts
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: only equal lengths are compared"
 )

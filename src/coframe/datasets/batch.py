@@ -64,7 +64,7 @@ class EpisodeBatch:
         self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
             self._assign_sides(split)
-            self._exclude_changed_copies(evaluation_batch or self)
+            self._exclude_changed_copies(split, evaluation_batch or self)
         self.training = self.create_reader(1, is_held_out=False)
 
     def _assign_sides(self, split: HeldOutSplit) -> None:
@@ -99,23 +99,39 @@ class EpisodeBatch:
         indices = np.flatnonzero(self.is_assigned & (self.is_held_out == is_held_out))
         return [BatchEpisode(self.logs, index) for index in indices.tolist()]
 
-    def _exclude_changed_copies(self, evaluation_batch: "EpisodeBatch") -> None:
-        """Revisions are scored only on the held-out episodes of `evaluation_batch`."""
+    def _exclude_changed_copies(self, split: HeldOutSplit, evaluation_batch: "EpisodeBatch") -> None:
+        """Revisions are scored only on the held-out episodes of `evaluation_batch`.
+
+        If an automatic split needs the copies for `min_transition_count`, their originals are left out instead.
+        """
         candidates, originals = (
             self._list_episodes(is_held_out=False),
             evaluation_batch._list_episodes(is_held_out=True),
         )
         with require_store():
             pairs = list(find_changed_copies(candidates, originals))
-        if indices := sorted({copy.episode_index for copy, _ in pairs}):
-            self.is_assigned[indices] = False
-            first, original = (item.episode for item in pairs[0])
-            message = (
-                f"{len(indices):,} episodes are not trained on, because they have nearly the actions and the frames of "
-                f"a held-out one; {first.name} of {first.path} resembles {original.name} of {original.path}"
+        if not pairs:
+            return
+        copy_indices, original_indices = (sorted({pair[side].episode_index for pair in pairs}) for side in (0, 1))
+        is_remaining = self.is_assigned & ~self.is_held_out
+        is_remaining[copy_indices] = False
+        remaining_count = int(count_windows(self.logs.episodes, self.step, 1)[is_remaining].sum())
+        if self._scope != BatchScope.ALL or self.logs.options.held_out or split.has_minimum_margin(remaining_count):
+            self.is_assigned[copy_indices] = False
+            cause = (
+                f"{len(copy_indices):,} episodes are not trained on, because they have nearly the actions and the "
+                "frames of a held-out one"
             )
-            self.logs.findings.exclusions.append(message)
-            self.adjustments.append(message)
+        else:
+            self.is_assigned[original_indices] = self.is_held_out[original_indices] = False
+            cause = (
+                f"{len(original_indices):,} held-out episodes are not scored, because min_transition_count requires "
+                "training on episodes with nearly their actions and frames"
+            )
+        first, original = (item.episode for item in pairs[0])
+        message = f"{cause}; {first.name} of {first.path} resembles {original.name} of {original.path}"
+        self.logs.findings.exclusions.append(message)
+        self.adjustments.append(message)
 
     def _hold_out_named_episodes(self, split: HeldOutSplit, copy_keys: EpisodeKeys) -> list[str]:
         """Return the exclusions. Raises MismatchError if named episodes can be among the others, unrecognized."""

@@ -184,6 +184,9 @@ class HeldOutSplit:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
+    def has_minimum_margin(self, transition_count: int) -> bool:
+        return transition_count >= _MINIMUM_MARGIN * self._min_transition_count
+
     def load_known_keys(self, scope: BatchScope = BatchScope.ALL) -> EpisodeKeys:
         """Return the stored keys, which include each episode's id. For a sample, those of the training side."""
         training_keys, held_out_keys, *_ = self._load_keys()
