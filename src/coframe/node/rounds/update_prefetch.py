@@ -1,6 +1,6 @@
 """Gets a round's update to the nodes that do not check it, before the sites' downloads fill the links.
 
-Such a node long-polls the nearest checking node during the round, so no handshake or request follows the computation.
+Such a node always long-polls the nearest checking node for the next update, on connections that the last one warmed.
 The reply needs no trust: blobs are named by their hashes, and a site reads only those that a committed round names.
 """
 
@@ -25,7 +25,6 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.health import HealthView
-from coframe.protocol.rounds import RoundRecord
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.placement import has_distant_regions
 from coframe.storage.blobs.scheduling import run_tasks
@@ -92,34 +91,33 @@ class UpdatePrefetcher:
 
     async def run(self) -> NoReturn:
         while True:
-            await self._view.changes.wait_until(lambda: self._view.state.phase != "ended")
-            record = self._view.state.require_record()
-            await run_until_first(self._follow_checkers(record), self._wait_for_end(record.round_number))
+            round_number = self._view.state.ended_round_number + 1
+            await run_until_first(self._follow_checkers(round_number), self._wait_for_end(round_number))
 
     async def _wait_for_end(self, round_number: int) -> None:
         await self._view.changes.wait_until(lambda: self._view.state.ended_round_number >= round_number)
         await self._changes.wait_until(lambda: math.isinf(self._expected_at), SLOW_NODE_EXPIRY_S)
 
-    async def _follow_checkers(self, record: RoundRecord) -> None:
-        while self._prefetched is None or self._prefetched.round_number != record.round_number:
+    async def _follow_checkers(self, round_number: int) -> None:
+        while self._prefetched is None or self._prefetched.round_number != round_number:
             if not is_distant_standby(health := self._peers.get_health_view()):
                 await self._checkers.changes.wait_for_change(FAILURE_TIMEOUT_S)
                 continue
             try:
-                await run_until_first(self._prefetch_update(record, health), self._checkers.wait_for_other_nodes())
+                await run_until_first(self._prefetch_update(round_number, health), self._checkers.wait_for_other_nodes())
             except (CoframeError, TimeoutError):  # Meanwhile ``read_update`` can fetch it from any node.
                 await asyncio.sleep(FAILURE_TIMEOUT_S)
         await asyncio.Future()
 
-    async def _prefetch_update(self, record: RoundRecord, health: HealthView) -> None:
+    async def _prefetch_update(self, round_number: int, health: HealthView) -> None:
         """Return without an update if the source has computed none within ``SLOW_NODE_EXPIRY_S``."""
         source_index = min(health.checking_nodes, key=health.get_round_trip_s)
-        max_size = record.base_weights.size
+        max_size = self._view.state.head.weights.size
         round_trip_s = health.get_round_trip_s(source_index)
         parts: list[Bytes] = [b""] * (DISTANT_PART_COUNT if round_trip_s >= MIN_LONG_NODE_PATH_S else 1)
 
         async def fetch_part(part_index: int) -> None:
-            request = PartRequest(record.round_number, part_index, len(parts))
+            request = PartRequest(round_number, part_index, len(parts))
             async with self._control.open_reply(source_index, UPDATE_PART_PATH, request) as response:
                 if (size := (response.content_length or 0) * len(parts)) > max_size:
                     raise UnavailableError(f"node {source_index} sends {size} bytes, expected at most {max_size}")
@@ -133,7 +131,7 @@ class UpdatePrefetcher:
             async with asyncio.timeout(2 * SLOW_NODE_EXPIRY_S):
                 await run_tasks(map(fetch_part, range(len(parts))))
             if all(parts):
-                self._prefetched = await self._blobs.put_local(BlobKind.REVISION, record.round_number, b"".join(parts))
+                self._prefetched = await self._blobs.put_local(BlobKind.REVISION, round_number, b"".join(parts))
             elif time.monotonic() - started_at < FAILURE_TIMEOUT_S:
                 raise UnavailableError(f"node {source_index} has sent an empty part of the update")
         finally:
