@@ -139,3 +139,21 @@ async def test_another_worker_takes_an_answer_without_a_linearizable_read(ledger
     ledger.slot = Slot(FIRST, 0)
     assert not await workers[1].defer_pin(FIRST)
     assert (await workers[1].get_slot_for_answer(1, "site", 0))[1] == ledger.slot
+
+
+@pytest.mark.parametrize("phase", ["open", "closed"])
+async def test_resumed_audit_needs_no_linearizable_read(ledger, workers, phase):
+    ledger.slot, workers[1]._view.state.phase = Slot(FIRST, 0), phase
+    async with asyncio.timeout(1):
+        assert (await workers[1].pin_commitment(FIRST, may_be_stale=True))[1:] == (Slot(FIRST, 0), False)
+        assert (await workers[1].get_slot_for_answer(1, "site", 0))[1] == Slot(FIRST, 0)
+    assert ledger.write_count == 0
+
+
+@pytest.mark.parametrize("local_slot", [Slot(FIRST), Slot(SECOND, 0)])
+async def test_stale_slot_refuses_no_commitment_or_payload_after_the_close(ledger, workers, local_slot):
+    ledger.slot, ledger.get_local_slot = Slot(FIRST, 0), AsyncMock(return_value=local_slot)
+    workers[1]._view.state.phase = "closed"
+    ledger.is_released.set()
+    assert (await workers[1].pin_commitment(FIRST, may_be_stale=True))[1] == Slot(FIRST, 0)
+    assert (await workers[1].get_slot_for_payload(1, "site"))[1] == Slot(FIRST, 0)

@@ -165,7 +165,7 @@ class Admission:
                 if is_pipelined and await self._slots.defer_pin(signed):
                     state, slot, is_new = self._view.state, Slot(signed), True
                 else:
-                    state, slot, is_new = await self._slots.pin_commitment(signed)
+                    state, slot, is_new = await self._slots.pin_commitment(signed, is_pipelined)
             # The query of the other nodes for the offset could outlast a reservation, so it comes first.
             new_status = SubmissionStatus(hash_message(signed.message), 0, None, None, None)
             status = new_status if is_new else await self._build_status(state, slot)

@@ -51,6 +51,10 @@ def is_round_open(state: RoundState, round_number: int) -> bool:
     return state.phase == "open" and state.round_number == round_number
 
 
+def _is_round_active(state: RoundState, round_number: int) -> bool:
+    return state.phase != "ended" and state.round_number == round_number
+
+
 class SlotTransitions:
     """Each method returns a slot together with a state in which the slot's round has opened."""
 
@@ -95,13 +99,18 @@ class SlotTransitions:
         pin = self._deferred_pins.get(slot.participant)
         return pin if pin is not None and pin.slot == slot else None
 
-    async def pin_commitment(self, signed: Signed[Commitment]) -> tuple[RoundState, Slot, bool]:
-        """Also return whether this call created the slot."""
+    async def pin_commitment(
+        self, signed: Signed[Commitment], may_be_stale: bool = False
+    ) -> tuple[RoundState, Slot, bool]:
+        """Also return whether this call created the slot. With ``may_be_stale``, a saved one may lack later answers."""
         commitment = signed.message
         round_number, participant = commitment.round_number, commitment.participant
         state = await self._get_state(round_number)
-        if state.round_number == round_number and state.phase != "ended":
+        if _is_round_active(state, round_number):
             await check_commitment(self._records, state, signed)
+            local = await self._ledger.get_local_slot(round_number, participant) if may_be_stale else None
+            if local is not None and local.is_saved and local.commitment.message == commitment:
+                return state, local, False
             # Even a write that fails its comparison is an entry in the replicated log.
             may_be_new = state.phase == "open" and self._pinned_rounds.get(participant) != round_number
             if may_be_new and await self._ledger.swap_slot(None, pinned := Slot(signed), state):
@@ -227,7 +236,8 @@ class SlotTransitions:
     async def _get_cached_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
         """Like ``require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
         slot, state = self._cached_slots.pop(participant, None), self._view.state
-        if is_round_open(state, round_number):
+        # The round waits for the audits that follow its close. Only a payload's refusal as late needs a current slot.
+        if is_round_open(state, round_number) or (progress and _is_round_active(state, round_number)):
             if slot is None or (slot.commitment.message.round_number, slot.progress) != (round_number, progress):
                 slot = await self._ledger.get_local_slot(round_number, participant)
             if slot is not None and slot.progress == progress:

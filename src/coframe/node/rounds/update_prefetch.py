@@ -104,7 +104,9 @@ class UpdatePrefetcher:
                 await self._checkers.changes.wait_for_change(FAILURE_TIMEOUT_S)
                 continue
             try:
-                await run_until_first(self._prefetch_update(round_number, health), self._checkers.wait_for_other_nodes())
+                await run_until_first(
+                    self._prefetch_update(round_number, health), self._checkers.wait_for_other_nodes()
+                )
             except (CoframeError, TimeoutError):  # Meanwhile ``read_update`` can fetch it from any node.
                 await asyncio.sleep(FAILURE_TIMEOUT_S)
         await asyncio.Future()
