@@ -43,3 +43,26 @@ def test_checker_finds_an_inline_answer_that_never_becomes_a_blob(monkeypatch):
 
     monkeypatch.setattr(Records, "store_inline_answers", store_nothing)
     assert "promise 1" in str(run_regions(0, "abc", behaviors=BEHAVIORS)[2])
+
+
+def test_earlier_answers_are_stored_while_the_last_one_arrives(monkeypatch):
+    """The failed first writes leave earlier answers to store, as a change of the node or the API worker does."""
+    store_answer, store_inline_answers = admission.Admission._store_answer, Records.store_inline_answers
+    arriving_slots, overlaps = [], []
+
+    async def record_upload(self, slot, *arguments):
+        arriving_slots.append(slot)
+        try:
+            await store_answer(self, slot, *arguments)
+        finally:
+            arriving_slots.remove(slot)
+
+    async def record_overlap(records, answers):
+        if answers:
+            overlaps.append(any(set(answers) <= set(slot.answers) for slot in arriving_slots))
+        await store_inline_answers(records, answers)
+
+    monkeypatch.setattr(admission.Admission, "_store_answer", record_upload)
+    monkeypatch.setattr(Records, "store_inline_answers", record_overlap)
+    assert run_regions(0, "abc", behaviors=(Behavior.HONEST,) * 3)[2] is None
+    assert overlaps and all(overlaps)

@@ -81,7 +81,7 @@ def create_stalling_admission(is_majority_stalled=False):
 async def test_commitment_in_progress_is_sent_elsewhere_when_the_metadata_store_stalls():
     admission, view, signed = create_stalling_admission()
 
-    async def stall_store(_):
+    async def stall_store(*_):
         view.is_stalled = True
         await asyncio.Event().wait()
 

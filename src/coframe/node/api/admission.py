@@ -34,6 +34,7 @@ from coframe.protocol.rounds import Commitment, Receipt, Verdict
 from coframe.protocol.signatures import Signed, Signer
 from coframe.storage.blobs.ingest import SENDER_GRACE_S, BodyReader
 from coframe.storage.blobs.placement import has_distant_regions
+from coframe.storage.blobs.scheduling import await_all
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -392,9 +393,11 @@ class Admission:
         is_last, read_body = len(slot.answers) == EXCHANGE_COUNT - 1, partial(_read_body, body)
 
         async def store_then_record() -> tuple[RoundState, Slot]:
-            await self._store_answer(slot, answer, read_body, offset)
-            if is_last:
-                await self._records.store_inline_answers(set(slot.answers) - site.stored_answers)
+            store_answer = self._store_answer(slot, answer, read_body, offset)
+            if is_last and (earlier := set(slot.answers) - site.stored_answers):  # Another process has received them.
+                await await_all([store_answer, self._records.store_inline_answers(earlier)])
+            else:
+                await store_answer
             reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
             return await self._slots.append_answer(state, slot, answer, signature)
 
