@@ -15,7 +15,8 @@ One link of 100 Mbit/s did the same. On the data path there were four causes:
 - Each API worker reports its pending bytes to each distant node, and the bytes that TCP has acknowledged in the last second. A node reports a region as *congested* if the backlog to each of its nodes is 3 s or more, or if they miss its heartbeats.
 - A node of a third region then sends zeros to both regions for about 2 s, over its own links, which are idle. If one link is three times as fast as the congested one, it names the other region in its heartbeats. The other nodes vote against that region.
   The same measurement tells a slow region a, a slow region b and one slow link apart. If all links are equally slow, nothing moves.
-- The decision ends 8 s after the last upload or report, after 120 s, or at the next opening if it is 30 s old. A later decision replaces it, so a wrong one is corrected. It is void while the other nodes are no majority.
+- The decision ends 8 s after the last upload or report, after 120 s, or at the next opening if it is 30 s old. A later decision replaces it, so a wrong one is corrected. It is void while the other answering nodes are no majority.
+  At first it also lapsed while one of those had no metadata quorum. With 400 sites, the writes then refilled the slow link during the election that it had caused.
 - On an exclusion, both sides reset their bulk connections across the link. The excluded nodes answer `node_busy` for 5 s, and then serve the sites that reach no other node. No upload resumes from their segments.
 - A node that cannot commit for 2 s longer than a majority votes against itself, so it stops the round's deadline no longer. While a majority stalls, a commitment waits instead of being refused by each node in turn.
 - While a distant region is excluded, an answer that has begun to arrive and times out is a `round_timeout`, which has an allowance, and no `audit_timeout`. Its site may be in that region. A forger gains at most that allowance.

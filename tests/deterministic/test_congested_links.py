@@ -185,7 +185,8 @@ def test_election_does_not_delay_a_bypass(run_scenario):
         for view in pool.views:
             view.has_contact = False
         await asyncio.sleep(MAX_EXCLUSION_S)
-        assert all(node.detector.congestion.bypassed_nodes == {2, 3} for node in pool.nodes)
+        assert pool.list_excluded_regions() == {"b"}
+        assert all(node.get_health_view().excluded_nodes == {2, 3} for node in pool.nodes)
 
     run_scenario(scenario)
 

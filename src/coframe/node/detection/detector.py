@@ -119,7 +119,7 @@ class FailureDetector:
             tuple(answering[index].round_trips_ms if index in answering else () for index in indices),
             tuple(answering[index].rates_bytes_per_s if index in answering else () for index in indices),
             checking_nodes,
-            frozenset(excluded),
+            frozenset(excluded) or self.congestion.bypassed_nodes,
             frozenset(self.probed_nodes),
             sum(heartbeat.is_stalled for heartbeat in answering.values()) >= self.majority,
         )

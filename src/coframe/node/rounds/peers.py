@@ -141,8 +141,12 @@ class Peers:
         return {index: reply for index, reply in self.get_answering_nodes().items() if reply.is_available}
 
     def get_excluded_nodes(self) -> set[int]:
-        """Return the nodes that should get no work. Those that have been lost are among them."""
-        return select_excluded_nodes(self.get_available_nodes(), self.majority)
+        """Return the nodes that should get no work. Those that have been lost are among them.
+
+        A bypassed region stays out while other nodes lack a metadata quorum, since its link may be the cause.
+        """
+        excluded = select_excluded_nodes(self.get_available_nodes(), self.majority)
+        return excluded or set(self.detector.congestion.bypassed_nodes)
 
     def get_healthy_nodes(self) -> dict[int, Heartbeat]:
         """Return the nodes that are available and not excluded, by index."""
