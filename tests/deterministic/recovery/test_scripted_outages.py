@@ -129,10 +129,12 @@ class Script(RecoverySchedule):
             "roster": state.record.roster,
             "config": state.record.config,
             "weights": state.head.weights,
+            "update": state.head.update,
         }
         self.restart_nodes(lost_blob=blobs[name])
         client = create_client(self._pool, "site0")
-        assert await self._reader.start_task(client.get_outcome(state.result.round_number, LONG_POLL_MS))
+        outcome = await self._reader.start_task(client.get_outcome(state.result.round_number, LONG_POLL_MS))
+        assert (outcome.result.message == state.result) == (name != "report")
         await self._start_command(partial(self._set_last_round, last_round=None))
         await self._run_final_round()
 
@@ -526,7 +528,7 @@ def test_change_of_the_settings_uploads_a_configuration_again_that_a_restore_has
 
 
 @pytest.mark.parametrize("is_round_open", [True, False])
-@pytest.mark.parametrize("name", ["report", "roster", "config", "weights"])
+@pytest.mark.parametrize("name", ["report", "roster", "config", "weights", "update"])
 def test_pool_continues_if_no_disk_has_a_blob_that_its_current_metadata_names(name, is_round_open):
     run_script(partial(Script.lose_blob, name=name, is_round_open=is_round_open), node_count=3)
 

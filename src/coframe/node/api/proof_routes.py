@@ -15,6 +15,7 @@ from coframe.protocol.report_extracts import ReportExtract, build_extract
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.rounds import Receipt, RoundReport
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.blobs.presence import is_proof_of_absence
 
 COSIGNATURE_PREFIX = "cosignatures/"  # An auditor's name to its cosignature with the highest round number.
 
@@ -36,7 +37,12 @@ async def _get_roster_blob(call: Call) -> BlobRef:
 
 async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
     context, blob = call.context, await _get_roster_blob(call)
-    public_keys = (await context.records.get_roster(blob)).public_keys
+    try:
+        public_keys = (await context.records.get_roster(blob)).public_keys
+    except RefusalError as error:
+        if not is_proof_of_absence(error):
+            raise
+        raise RefusalError(Reason.ROUND_LOST, f"the round's roster is lost: {error.message}") from error
 
     async def build_index() -> dict[str, int]:
         # In the order of the names, a change of a site's index would tell who has joined or left.

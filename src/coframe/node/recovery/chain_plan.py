@@ -107,6 +107,16 @@ def walk_ancestors(chain: Sequence[Revision], number: int) -> Iterator[Revision]
         yield (revision := chain[revision.base_revision])
 
 
+async def lacks_next_inputs(
+    blobs: BlobStore, ledger: Ledger, report: RoundReport, is_majority_sufficient: bool = False
+) -> bool:
+    """Return whether the best weights or the momentum of the round after ``report`` are proven lost."""
+    inputs = [(await ledger.get_revision(report.best_revision)).weights]
+    if report.revision and report.revision.update and not report.get_next_history().reverts_to_best:
+        inputs.append(report.revision.update)
+    return not all([await has_blob(blobs, blob, is_majority_sufficient) for blob in inputs])
+
+
 class _WeightFinder:
     def __init__(self, blobs: BlobStore, chain: Sequence[Revision], stored_count: int, supplied: set[BlobRef]) -> None:
         self._blobs, self._chain, self._stored_count, self._supplied = blobs, chain, stored_count, supplied
@@ -259,15 +269,12 @@ class ChainPlanner:
         if not await has_blob(self._blobs, result.report):
             return False
         report = await self._records.read_message(result.report, RoundReport)
-        best = await self._ledger.get_revision(report.best_revision)
-        update = report.revision.update if report.revision else None
-        return await self._has_blobs(report.record.roster, best.weights, update)
+        return not await lacks_next_inputs(self._blobs, self._ledger, report)
 
-    async def _select_usable_results(self, results: list[RoundResult], ended_round_number: int) -> list[RoundResult]:
-        """Return the longest prefix of ``results`` that the next round, or else a placeholder report, can follow."""
+    async def _select_usable_results(self, results: list[RoundResult]) -> list[RoundResult]:
+        """Return the longest prefix of ``results`` that ends with one whose report the nodes have."""
         for count in range(len(results), 0, -1):
-            result, is_newest = results[count - 1], count == ended_round_number
-            if await (self._can_follow(result) if is_newest else has_blob(self._blobs, result.report)):
+            if await has_blob(self._blobs, results[count - 1].report):
                 if count < len(results) and not await self._has_volume():
                     break
                 return results[:count]
@@ -297,7 +304,7 @@ class ChainPlanner:
         logged_results = {item.result.round_number: item.result for item in logged_states if item.result}
         candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
         candidates = candidates[: count_kept_results(candidates, chain, logged_results)]
-        kept_results = await self._select_usable_results(candidates, target.ended_round_number)
+        kept_results = await self._select_usable_results(candidates)
         last_result = kept_results[-1] if kept_results else None
         is_in_progress = target.phase != "ended" and not is_abandoning
         if is_in_progress and last_result == target.result and await self._can_continue(stored, target):
@@ -330,6 +337,10 @@ class ChainPlanner:
         # The newest revision replaces a lost best one, unless the pool had found it to be a regression.
         if best.number != carryover.best_revision and not carryover.history.reverts_to_best:
             best = base
+        needs_opening = state.phase == "ended" and not lost_rounds and revert_to is None
+        if needs_opening and last_result is not None and not await self._can_follow(last_result):
+            # The report stays as it is. A round that reverts reads neither its best revision nor its update.
+            revert_to = (best if carryover.history.reverts_to_best else base).number
         changes = ChainChanges(
             state=state,
             chain=chain,

@@ -74,6 +74,12 @@ class LogState(Message, frozen=True):
         """Whether a site has yet to compare its head with the one that an earlier release stored."""
         return self.unlogged_revision is not None and self.mode.epoch.era == 0
 
+    def has_resumed_in(self, round_number: int) -> bool:
+        """Return whether the pool is serving, and its newest recovery ended with that round as the newest."""
+        return (
+            isinstance(mode := self.mode, Serving) and mode.plan is not None and mode.plan.round_number == round_number
+        )
+
     def get_needs(self) -> RecoveryNeeds | None:
         """No witness vouches for the disks of an earlier release.
 

@@ -14,7 +14,6 @@ from msgspec import UNSET
 
 from coframe.concurrency.tasks import map_concurrently, run_until_first
 from coframe.concurrency.timing import FAILOVER_S
-from coframe.node.recovery.mode import Serving
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.blobs import BlobRef
@@ -48,11 +47,8 @@ async def abort_round_without_payloads(ledger: Ledger, view: RoundView, blobs: B
     """Runs while the pool serves. It reads payloads only while a resumed round stays closed."""
 
     def is_resumed_and_closed() -> bool:
-        mode, state = ledger.log.state.mode, view.state
-        is_resumed = (
-            isinstance(mode, Serving) and mode.plan is not None and mode.plan.round_number == state.round_number
-        )
-        return is_resumed and state.phase == "closed" and state.abort is UNSET
+        state = view.state
+        return ledger.log.state.has_resumed_in(state.round_number) and state.phase == "closed" and state.abort is UNSET
 
     async def check_payloads(state: RoundState) -> None:
         while True:

@@ -1,4 +1,4 @@
-"""Lets a recovery rebuild the roster and the change proof of the open round, which older disks lack.
+"""Lets a recovery rebuild the newest round's roster and the open round's change proof, which older disks lack.
 
 Both list every member, so the opening's entry has only what distinguishes them from what such disks and the log have.
 """
@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.node.state.change_records import decode_changes
-from coframe.node.state.ledger import MEMBER_PREFIX, OPENING_KEY
+from coframe.node.state.ledger import MEMBER_PREFIX, OPENING_KEY, RoundState
 from coframe.node.state.records import Records
 from coframe.protocol.administration import ChangeProof, build_proof
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -90,11 +90,14 @@ def _rebuild_proof(proof: ChangeProof, logged: Mapping[str, bytes]) -> bytes:
     return replace(build_proof(proof.anchor, members, changes), changes=proof.changes).encode()
 
 
-async def restore_opening_blobs(blobs: BlobStore, record: RoundRecord, logged: Mapping[str, bytes]) -> None:
-    """Store the roster and the proof of ``record`` if the nodes lack them, and ``logged`` gives their hashes."""
-    opening = decode_message(logged[OPENING_KEY], Opening) if OPENING_KEY in logged else None
-    if opening is None or opening.round_number != record.round_number:
+async def restore_opening_blobs(blobs: BlobStore, state: RoundState, logged: Mapping[str, bytes]) -> None:
+    """Store the roster and the proof of the round of ``state`` if the nodes lack them, and ``logged`` gives them.
+
+    An earlier round's opening gives the roster too, since an opening with the same roster writes no record.
+    """
+    if (record := state.record) is None or OPENING_KEY not in logged:
         return
+    opening = decode_message(logged[OPENING_KEY], Opening)
 
     async def store_match(blob: BlobRef, data: bytes | None) -> None:
         if data is not None and describe_blob(BlobKind.RECORD, 0, data) == blob:
@@ -102,5 +105,7 @@ async def restore_opening_blobs(blobs: BlobStore, record: RoundRecord, logged: M
 
     if not await has_blob(blobs, record.roster, is_majority_sufficient=True):
         await store_match(record.roster, await _rebuild_roster(blobs, opening))
+    if state.phase == "ended" or opening.round_number != record.round_number:
+        return
     if record.changes and opening.proof and not await has_blob(blobs, record.changes, is_majority_sufficient=True):
         await store_match(record.changes, _rebuild_proof(opening.proof, logged))

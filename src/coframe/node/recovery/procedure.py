@@ -26,6 +26,7 @@ from coframe.node.recovery.inputs import (
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, WITNESSES_KEY, LogState, PendingRevision
 from coframe.node.recovery.lost_payloads import list_lost_slots
 from coframe.node.recovery.lost_rounds import build_placeholder_report, store_lost_round
+from coframe.node.recovery.lost_updates import restore_head_update
 from coframe.node.recovery.mode import (
     AwaitingWitnesses,
     EpochStarted,
@@ -162,8 +163,10 @@ class Recovery:
         if deletions:
             await writer.commit(replace(writer.state, rewrite_count=writer.state.rewrite_count + 1), {})
         await writer.delete_records([*deletions, *index_deletions])
-        if replayed.round_states and (target := replayed.round_states[-1]).phase != "ended":
-            await restore_opening_blobs(self._runtime.blobs, target.require_record(), adopted)
+        if replayed.round_states:
+            await restore_opening_blobs(self._runtime.blobs, target := replayed.round_states[-1], adopted)
+            if target.head == decode_message(stored[ledger.STATE_KEY], RoundState).head:
+                await restore_head_update(self._runtime.blobs, self._ledger, target.head)
         plan, _ = await self._planner.plan_recovery(replayed.round_states, writer.require_current)
         if plan.head_senders:
             round_state, members = await self._ledger.get_state(), await self._ledger.list_members()

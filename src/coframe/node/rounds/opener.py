@@ -203,7 +203,12 @@ class Opener:
         )
         # Nothing deletes these blobs, so an attempt that gets no second signature must not store them.
         writes: list[Awaitable[object]] = [self._records.store_bytes(inputs.proof)] if inputs.proof else []
-        if report is None or report.record.roster != describe_roster(roster):
+        # The disks from which a recovery has started may lack the previous round's roster.
+        if (
+            report is None
+            or report.record.roster != describe_roster(roster)
+            or self._ledger.log.state.has_resumed_in(state.round_number)
+        ):
             writes.append(self._records.store_message(roster))
         await asyncio.gather(*writes)
         reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)

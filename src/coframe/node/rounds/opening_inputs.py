@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from coframe.node.keys.history_checker import HistoryChecker
+from coframe.node.recovery.chain_plan import lacks_next_inputs
 from coframe.node.recovery.inputs import MAX_BATCH_RECORD_COUNT
 from coframe.node.rounds.carryover_check import check_carryover
 from coframe.node.runtime import NodeRuntime
@@ -162,14 +163,20 @@ class InputReader:
             raise UnauthorizedChangeError(f"no signed request allows a round after round {authorized.last_round}")
         if stored.revert_to == authorized.revert_to:
             return stored
-        # A recovery reverts to the nearest ancestor whose weights remain. Any other revert is ignored.
+        # A recovery reverts to the nearest ancestor whose weights remain, also for a lost input. Any other is ignored.
         head_number = state.head.number
         number = head_number if authorized.revert_to is None else min(authorized.revert_to, head_number)
+        report, is_revert = await self._records.get_latest_report(state), authorized.revert_to is not None
+        if (
+            not is_revert
+            and report
+            and await lacks_next_inputs(self._runtime.blobs, self._ledger, report, is_majority_sufficient=True)
+        ):
+            number, is_revert = report.best_revision if report.get_next_history().reverts_to_best else number, True
         revision = await self._records.get_revision(state, number)
         while stored.revert_to is not None and revision.number > stored.revert_to:
             if await has_blob(self._runtime.blobs, revision.weights, is_majority_sufficient=True):
                 break
             await self._checker.check_revisions([revision])
             revision = await self._records.get_revision(state, revision.base_revision)
-        is_revert = authorized.revert_to is not None or revision.number != head_number
-        return replace(stored, revert_to=revision.number if is_revert else None)
+        return replace(stored, revert_to=revision.number if is_revert or revision.number != head_number else None)
