@@ -50,8 +50,8 @@ One gap remains: [an enrollment that the administrator's log lacks](bugs/enrollm
 
 ## Disks from before a discontinuity
 
-This fork stays. Take a snapshot, and let the abandoned sites be cut off from then on. After the rollback, the nodes and those sites hold exactly what they hold after a restart with current disks. A rule that waits in one case waits in the other,
-and that restart must need no operator. None of these was built:
+This fork stayed at first; [the first option below](silence-period.md) has closed it since. Take a snapshot, and let the abandoned sites be cut off from then on. After the rollback, the nodes and those sites hold exactly what they hold after a restart with current disks. A rule that waits in one case waits in the other,
+and that restart must need no operator. The options were:
 
 | Option | Why not |
 |---|---|

@@ -138,7 +138,7 @@ class SitePrograms(StepRunner):
 
     def abandon_sites(self) -> None:
         """Only what the discontinuity names is exempt from the checks."""
-        self.run_command("pool reconcile --abandon-sites --wait-s 5")
+        self.run_command("pool reconcile --abandon-sites --no-other-disks --wait-s 5")
         kept = self.pool.create_administrator().get_json("/v1/discontinuities")[-1]["message"]
         self.heads = [head for head in self.heads if head["number"] <= kept["revision"]]
         self.receipts = {receipt for receipt in self.receipts if receipt[1] < kept["round_number"]}

@@ -8,6 +8,7 @@
 
 **Cause.** Neither those disks nor those sites name anyone who could hold a later entry.
 
-**Open.** The nodes and the sites are then in exactly the state of a restart with current disks, which must need no operator. So a rule that waits here waits there too. [The design](../witness-enrollments.md) lists the rules that were considered. A restore is safe if the administrator's directory has seen the discontinuity.
+**Fix.** [A time rule](../silence-period.md): a discontinuity waits until all earlier disks are too old to resume without the administrators. It was first rejected for its cost, which that entry lists.
 
-**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_disks_from_before_a_discontinuity_start_no_second_chain`, an expected failure.
+**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_disks_from_before_a_discontinuity_start_no_second_chain` and `::test_restart_needs_an_administrator_only_after_an_hour`.
+The first was an expected failure that required the abandoned sites to publish after the rollback. It now requires the pool to wait, and then to continue the new chain with all sites.

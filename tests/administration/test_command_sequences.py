@@ -102,7 +102,9 @@ async def test_rounds_open_after_a_discontinuity_that_abandons_logged_revisions(
             await wait_until(has_compacted_log)  # The snapshot drops the headers of revisions 1 and 2.
             await run_command(pool_path, "pause")
         async with restore_cluster(pool) as cluster:
-            output = await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            output = await run_command(
+                cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks"
+            )
             for text in ("rounds 1 to 3 are lost", "until `coframe pool adopt`", "The pool is paused"):
                 assert text in output
             await run_command(cluster.directory, "revoke", "gone")
@@ -200,7 +202,7 @@ async def test_trial_restore_deletes_nothing_that_the_original_pool_has_archived
             await write_backup(pool.administrator, pool_path.with_name("backup"))
         archived_paths = list_submissions(1)
         async with restore_cluster(pool) as cluster:
-            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
             await run_command(cluster.directory, "revoke", "a")
             await pool.enroll_sites("new")
             for round_number in (3, 4, 5):
@@ -236,7 +238,7 @@ async def test_full_restored_disk_is_named_and_prevents_a_discontinuity(pool_pat
             pool.connect_witnesses("a")
             await wait_until(is_disk_named)
             with pytest.raises(CoframeError, match="lack the disk space"):
-                await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+                await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
         save_settings(node_path, settings)
         async with LocalCluster(cluster.directory):
             assert (await recover_pool(pool, "a")).weights_revision == 1

@@ -203,7 +203,7 @@ async def test_root_rotation_of_a_trial_restore_keeps_the_original_root_key(pool
     shared_path = pool.root_key_path
     original_chain = RootKeyFile(shared_path).record.chain
     await restore_offline_copy(pool, tmp_path, "--root-key", shared_path)
-    await pool.run_command("reconcile", "--root-key", shared_path, "--wait-s", 0, "--abandon-sites")
+    await pool.run_command("reconcile", "--root-key", shared_path, "--wait-s", 0, "--abandon-sites", "--no-other-disks")
     await pool.run_command("rotate-root-key", "--root-key", shared_path)
     with pytest.raises(CoframeError, match=r"use .*root-key\.root-1\.json"):
         RootKeyFile(shared_path).find_keys(original_chain)

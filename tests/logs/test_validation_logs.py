@@ -53,7 +53,7 @@ async def test_replaced_episodes_stay_withheld_and_replay_after_a_restore(tmp_pa
     await run_command("pool", "restore", tmp_path / "backup", tmp_path / "pool", "--output-directory", tmp_path / "new")
     async with LocalCluster(tmp_path / "new"):
         credentials = "--credentials", tmp_path / "new/admin"
-        await run_command("pool", "reconcile", "--wait-s", 0, "--abandon-sites", *credentials)
+        await run_command("pool", "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks", *credentials)
         await run_command("pool", "export", tmp_path / "bundle", *credentials)
     # A fourth round may have been open at the backup.
     summary = json.loads(await run_command("replay", tmp_path / "bundle", "--allow-lost-rounds", "--json"))

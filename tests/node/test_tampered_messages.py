@@ -183,7 +183,7 @@ async def prepare_discontinuity(node):
     headers = {"Authorization": node.sign_request(node.administrator_key, "GET", DISCONTINUITY_PATH)}
     response = await node.client.get(DISCONTINUITY_PATH, headers=headers)
     signed = Signer(node.root_keys.signing_key).sign_message(decode_message(await response.read(), Discontinuity))
-    return Case(node.administrator_key, "POST", DISCONTINUITY_PATH, signed)
+    return Case(node.administrator_key, "POST", f"{DISCONTINUITY_PATH}?no_other_disks=1", signed)
 
 
 async def prepare_adoption(node):

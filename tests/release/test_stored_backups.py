@@ -173,7 +173,7 @@ async def test_upgrade_stops_at_a_site_that_holds_another_revision_with_the_numb
             await witness.fetch_current_log()
             with pytest.raises(CoframeError, match="a site holds another revision 2"):
                 await pool.run_command("reconcile")
-            await pool.run_command("reconcile", "--abandon-sites")
+            await pool.run_command("reconcile", "--abandon-sites", "--no-other-disks")
             await witness.fetch_current_log()
         assert "discontinuity" in await pool.run_command("status")
         await pool.upgrade_site()
@@ -208,7 +208,7 @@ async def test_upgrade_waits_for_each_site_and_takes_no_revision_from_only_one(p
                 with pytest.raises(CoframeError, match="only other sent revision 3"):
                     await pool.run_command("reconcile", "--wait-s", 1)
                 await (
-                    pool.run_command("reconcile", "--abandon-sites", "--wait-s", 0)
+                    pool.run_command("reconcile", "--abandon-sites", "--no-other-disks", "--wait-s", 0)
                     if is_genuine
                     else pool.run_command("revoke", "other")
                 )

@@ -101,7 +101,7 @@ class UpgradedPool:
         )
         await self.administrator.put_members([Member("early", public_key=credentials.key.public_key)])
         async with PoolClient(credentials) as client, Witness(client):
-            await self.run_command("reconcile", "--abandon-sites", "--wait-s", 0)
+            await self.run_command("reconcile", "--abandon-sites", "--no-other-disks", "--wait-s", 0)
             await set_last_round(self.administrator, round_number)
             await self.administrator.get_round(after=round_number - 1, wait_ms=20_000)
             yield

@@ -42,7 +42,7 @@ def detect_bug(stack: ExitStack, is_control: bool) -> bool:
         print(status := " ".join(run_command("pool", "status").stdout.split()))
         if not all(part in status for part in ("No round opens", "For old, that is the daemon with the revoked")):
             return True
-        run_command("pool", "reconcile", "--abandon-sites", "--wait-s", 0)
+        run_command("pool", "reconcile", "--abandon-sites", "--no-other-disks", "--wait-s", 0)
         if read_head_number() < head_number:
             return True
     if not poll_until(has_answered_audit, SETUP_TIMEOUT_S):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 RECOVERY_STATUS_PATH = "/v1/status/recovery"
 DISCONTINUITY_PATH = "/v1/admin/discontinuity"
+NO_OTHER_DISKS_PARAMETER = "no_other_disks"  # With 1, a discontinuity does not wait for the witnesses' silence.
 
 
 class RecoveryStatus(Struct, frozen=True):
@@ -18,6 +19,7 @@ class RecoveryStatus(Struct, frozen=True):
     retired_sites: tuple[str, ...] = ()  # Those of ``pending_sites`` whose awaited key was revoked or replaced.
     awaits_all_members: bool = False  # No sites are known as the witnesses, so any member may hold a later log.
     has_pending_administrator: bool = False  # Then ``pending_sites`` can also name administrators.
+    is_contact_expired: bool = False  # The disks are old enough to predate a discontinuity, so administrators count.
     unconfirmed_senders: tuple[str, ...] = ()  # Only these sites hold revision ``head_revision``, from before 0.5.0.
     has_fork: bool = False  # A site holds another revision ``head_revision``, which a release before 0.5.0 signed.
     # The remaining fields describe the recovery in progress, or else the newest one.

@@ -20,6 +20,7 @@ TRIGGERS = (*STEP_TRIGGERS, "entry_appended", "entry_final")
 RECOVERY_TRIGGERS = ("mode_adopting_log", "mode_awaiting_witnesses", "mode_resuming", "pool_resumed")
 BACKGROUND_FAULTS = ("slow_metadata", "fail_metadata", "reset_connections", "pause_worker")
 FIRST_MEMBERSHIP_SEED = FIRST_RECOVERY_SEED + 500_000  # From here on, scenarios also have each ``MembershipCommand``.
+FIRST_SILENCE_SEED = FIRST_RECOVERY_SEED + 800_000  # From here on, each odd seed has ``rolls_back_discontinuities``.
 
 
 class DiskLoss(StrEnum):
@@ -78,6 +79,7 @@ class RecoveryScenario(Scenario):
     has_frequent_snapshots: bool = False  # Of the log.
     changes_enrollments: bool = False  # No command need have seen the first appointment, either.
     early_commands: tuple[Command | MembershipCommand, ...] = ()  # They precede the first snapshot.
+    rolls_back_discontinuities: bool = False  # The periods of ``silence`` then last seconds.
 
 
 def _draw_moment(generator: random.Random, triggers: tuple[str, ...]) -> Moment:
@@ -122,6 +124,12 @@ def _add_membership_commands(generator: random.Random, scenario: RecoveryScenari
     )
 
 
+def _add_silence(generator: random.Random, scenario: RecoveryScenario) -> RecoveryScenario:
+    *outages, last = scenario.outages
+    absences = tuple(generator.choices([item, Absence.FOR_GOOD], [1, 3])[0] for item in last.absences)
+    return replace(scenario, outages=(*outages, replace(last, absences=absences)), rolls_back_discontinuities=True)
+
+
 def draw_recovery_scenario(seed: int) -> RecoveryScenario:
     generator = random.Random(f"recovery {seed % SCENARIO_COUNT}")
     node_count, site_count = generator.choices([1, 3, 5], [4, 7, 1])[0], generator.randint(1, 4)
@@ -148,4 +156,6 @@ def draw_recovery_scenario(seed: int) -> RecoveryScenario:
         has_frequent_snapshots=generator.random() < 0.3,
     )
     is_extended = seed % SCENARIO_COUNT >= FIRST_MEMBERSHIP_SEED
-    return _add_membership_commands(generator, scenario) if is_extended else scenario
+    scenario = _add_membership_commands(generator, scenario) if is_extended else scenario
+    has_silence = seed % SCENARIO_COUNT >= FIRST_SILENCE_SEED and seed % 2 == 1
+    return _add_silence(generator, scenario) if has_silence else scenario

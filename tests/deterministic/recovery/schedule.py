@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Durability, Witness
-from coframe.node.recovery import finality
+from coframe.node.recovery import finality, silence
 from coframe.protocol.administration import ORGANIZATIONS_PATH
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import decode_message
@@ -18,14 +19,14 @@ from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
-from coframe.protocol.recovery import DISCONTINUITY_PATH
+from coframe.protocol.recovery import DISCONTINUITY_PATH, NO_OTHER_DISKS_PARAMETER
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import PROCESS, Process
 from tests.deterministic.nodes import SimulatedPool, get_key, get_signer
 from tests.deterministic.recovery.checker import RecoveryChecker
 from tests.deterministic.recovery.disks import Snapshot, change_disks, start_nodes, stop_nodes, take_snapshot
-from tests.deterministic.recovery.scenario import Absence, Moment, Outage, RecoveryScenario
+from tests.deterministic.recovery.scenario import Absence, DiskLoss, Moment, Outage, RecoveryScenario
 from tests.deterministic.recovery.sites import RestartableSite
 from tests.deterministic.sites import SimulatedLogFile, create_client
 from tests.deterministic.world import SITE_HOST, Event, poll_until
@@ -33,6 +34,12 @@ from tests.deterministic.world import SITE_HOST, Event, poll_until
 MAX_MOMENT_WAIT_S = 5.0
 ABSENCE_S = 5.0
 PROGRESS_TIMEOUT_S = 30.0
+SHORT_SILENCE = [
+    (silence, "CONTACT_LIFETIME_MS", 12_000),
+    (silence, "MAX_CLOCK_OFFSET_MS", 1000),
+    (silence, "CONTACT_INTERVAL_MS", 1000),
+    (silence, "MAX_POLL_AGE_MS", 4000),
+]
 
 
 class RecoverySchedule:
@@ -49,7 +56,8 @@ class RecoverySchedule:
 
     async def run(self) -> None:
         compacted_size = 0 if self._scenario.has_frequent_snapshots else finality.MIN_COMPACTED_SIZE
-        with replace_attributes([(finality, "MIN_COMPACTED_SIZE", compacted_size)]):
+        periods = SHORT_SILENCE if self._scenario.rolls_back_discontinuities else []
+        with replace_attributes([(finality, "MIN_COMPACTED_SIZE", compacted_size), *periods]):
             await self._found_pool()
             for site in self._sites:
                 site.start()
@@ -152,13 +160,30 @@ class RecoverySchedule:
         # A reissue during a rotation leaves the previous daemon without its enrollment's last key, so it is gone too.
         has_lost_key = any(task.done() and not task.result() for task in self._rotations.values())
         if (gone_sites or has_lost_key) and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
-            await self._start_command(self._force_discontinuity)
+            rolls_back = self._scenario.rolls_back_discontinuities
+            await self._start_command(partial(self._force_discontinuity, has_no_other_disks=not rolls_back))
             await asyncio.sleep(ABSENCE_S * self._world.random.random())
+            if rolls_back:
+                await self._roll_back_to_abandoned_sites(gone_sites)
         for site in gone_sites:
             site.start()
         await self._require_progress(lambda: self._checker.state.is_serving, "the pool did not resume")
         if self._checker.discontinuities:  # The sites that were gone could resume an earlier snapshot.
             self._snapshot, self._administrator_log.log = None, replace(self._administrator_log.log, final_index=0)
+
+    async def _roll_back_to_abandoned_sites(self, gone_sites: list[RestartableSite]) -> None:
+        stop_nodes(self._pool)
+        self._stop_commands()
+        for site in self._sites:
+            site.stop()
+        change_disks(self._pool, DiskLoss.ROLLBACK, tuple(range(len(self._world.nodes))), self._snapshot)
+        start_nodes(self._pool)
+        for site in gone_sites:
+            site.start()
+        await asyncio.sleep(ABSENCE_S)
+        for site in self._sites:
+            site.start()
+        self._start_command(self._wait_for_service)
 
     async def _run_final_round(self) -> None:
         for site in self._sites:
@@ -244,12 +269,13 @@ class RecoverySchedule:
         names = [member.name for member in await client.list_members() if member.is_active_site]
         await client.request("POST", "/v1/admin/revocations", object, names)
 
-    async def _sign_discontinuity(self, client: PoolClient) -> None:
+    async def _sign_discontinuity(self, client: PoolClient, has_no_other_disks: bool = True) -> None:
         discontinuity = await client.request("GET", DISCONTINUITY_PATH, Discontinuity)
         epoch = replace(discontinuity.epoch, nonce=self._world.random.randbytes(32).hex())
         with suppress(RefusalError):
             signed = get_signer("root").sign_message(replace(discontinuity, epoch=epoch))
-            await client.request("POST", DISCONTINUITY_PATH, object, signed)
+            target = f"{DISCONTINUITY_PATH}?{NO_OTHER_DISKS_PARAMETER}={has_no_other_disks:d}"
+            await client.request("POST", target, object, signed)
         await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S)
 
     async def _change_quorum(self, client: PoolClient) -> None:
@@ -263,10 +289,10 @@ class RecoverySchedule:
     async def _wait_for_service(self, _: PoolClient) -> None:
         await poll_until(lambda: self._checker.state.is_serving, float("inf"))
 
-    async def _force_discontinuity(self, client: PoolClient) -> None:
+    async def _force_discontinuity(self, client: PoolClient, has_no_other_disks: bool) -> None:
         known_count = len(self._checker.discontinuities)
         while not self._checker.state.is_serving and len(self._checker.discontinuities) == known_count:
-            await self._sign_discontinuity(client)
+            await self._sign_discontinuity(client, has_no_other_disks)
 
     async def _admit_all_sites(self, client: PoolClient) -> list[RestartableSite]:
         """Return the sites whose keys the pool has."""

@@ -8,12 +8,14 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin.reconciliation import fetch_recovery_status
+from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_status
 from coframe.cli.pool.settings import swap_settings
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
+from coframe.node.recovery import silence
 from coframe.node.recovery.lost_payloads import LOST_PAYLOAD_ABORT
 from coframe.node.recovery.replies import ReplyRecorder
+from coframe.node.recovery.status import describe_recovery
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import INLINE_ANSWER_PREFIX, SLOT_PREFIX, Ledger, Slot
@@ -28,11 +30,13 @@ from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport
 from coframe.storage.blobs.fetching import LostPiecesError
 from tests.deterministic.blobs import SimulatedBlobStore
 from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
+from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import Process
 from tests.deterministic.metadata import SimulatedMetadataStore
+from tests.deterministic.nodes import get_signer
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
-from tests.deterministic.recovery.schedule import RecoverySchedule
+from tests.deterministic.recovery.schedule import SHORT_SILENCE, RecoverySchedule
 from tests.deterministic.recovery.sites import RestartableSite
 from tests.deterministic.scenario import RECOVERY_PROFILE, Behavior, list_variants
 from tests.deterministic.schedule import run_scenario, run_schedule
@@ -411,18 +415,56 @@ class Script(RecoverySchedule):
             self._sites[0].start()
         await self.publish_revisions((2,))
 
-    async def roll_back_before_a_discontinuity(self) -> None:
+    async def roll_back_before_a_discontinuity(self, has_newer_disks: bool = False, is_serving: bool = False) -> None:
+        """With ``has_newer_disks``, the discontinuity is made on disks whose contact has long expired."""
         await self.publish_revisions()
+        backup = take_snapshot(self._pool)
+        await asyncio.sleep(15 * has_newer_disks)
         snapshot = take_snapshot(self._pool)
         for site in self._sites:
             site.stop()
-        self.restart_nodes()
-        await self._start_command(self._force_discontinuity)
+        if is_serving:
+            while not self._checker.discontinuities:
+                await self._start_command(partial(self._sign_discontinuity, has_no_other_disks=False))
+                await asyncio.sleep(1)
+        else:
+            self.restart_nodes(DiskLoss.RESTORE if has_newer_disks else DiskLoss.RESTART, backup)
+            await self._start_command(partial(self._force_discontinuity, has_no_other_disks=False))
         await self._start_command(self._enroll)
+        await self._start_command(self._revoke_first_sites)
         await self.publish_revisions((2,))
         self._sites[2].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self._require_wait_for_administrator(self._sites[:2])
+        await self._run_final_round()
+
+    async def _revoke_first_sites(self, client: PoolClient) -> None:
+        await client.request("POST", "/v1/admin/revocations", object, ["site0", "site1"])
+
+    async def _require_wait_for_administrator(self, sites: list[RestartableSite]) -> None:
+        for site in sites:
+            site.start()
+        await asyncio.sleep(5)
+        status = await self._reader.start_task(fetch_recovery_status(create_client(self._pool, "admin")))
+        assert (status.state, status.needs_administrator, status.pending_sites) == ("recovering", True, ())
+        assert "may predate a discontinuity" in describe_recovery(status)
+
+    async def restart_after_an_outage(self, outage_s: float) -> None:
+        """The pool has been paused for longer than the lifetime of its contact, so only the polls renew that."""
         await self.publish_revisions()
+        await self._pause_rounds()
+        await asyncio.sleep(1.1 * silence.CONTACT_LIFETIME_MS / 1000)
+        with expect_refusal(Reason.CONFLICT):
+            await self._reader.start_task(
+                declare_discontinuity(create_client(self._pool, "admin"), get_signer("root"), has_no_other_disks=False)
+            )
+        stop_nodes(self._pool)
+        await asyncio.sleep(outage_s)
+        start_nodes(self._pool)
+        if 1000 * outage_s > silence.CONTACT_LIFETIME_MS:
+            await self._require_wait_for_administrator(self._sites)
+            await self._start_command(PoolClient.get_member)
+        await self.wait_until(lambda: self._checker.state.is_serving)
 
     async def roll_back_a_site_with_the_nodes(self) -> None:
         await self.publish_revisions()
@@ -597,11 +639,15 @@ def test_disks_from_before_the_first_sites_ran_start_no_second_chain():
     run_script(Script.roll_back_before_the_first_appointment)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ForkError, reason="disks-before-a-discontinuity: the abandoned sites resume them"
-)
-def test_disks_from_before_a_discontinuity_start_no_second_chain():
-    run_script(Script.roll_back_before_a_discontinuity)
+@pytest.mark.parametrize("options", [{}, {"has_newer_disks": True}, {"is_serving": True}], ids=str)
+def test_disks_from_before_a_discontinuity_start_no_second_chain(options):
+    with replace_attributes(SHORT_SILENCE):
+        run_script(partial(Script.roll_back_before_a_discontinuity, **options))
+
+
+@pytest.mark.parametrize("outage_s", [3000, 3700])
+def test_restart_needs_an_administrator_only_after_an_hour(outage_s):
+    run_script(partial(Script.restart_after_an_outage, outage_s=outage_s))
 
 
 @pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: one rolled-back site suffices")

@@ -248,7 +248,7 @@ async def test_pool_that_has_abandoned_a_revision_replaces_no_backup_that_has_it
         pool.disconnect_witnesses()
         restore_pool(Backup(tmp_path / "earlier"), pool_path, restored_path := pool_path.with_name("restored"))
         async with LocalCluster(restored_path):
-            await run_command(restored_path, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(restored_path, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
             await run_command(restored_path, "revoke", "a")
             await pool.enroll_sites("b")
             assert (await pool.run_round(1, "b"))[0].revision == 1

@@ -42,7 +42,7 @@ async def test_replays_name_the_discontinuity(pool_path, tmp_path):
 
         async with restore_cluster(pool) as cluster:
             await pool.wait_for_recovery(["gone"])
-            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
             await pool.enroll_sites("new")
             await run_command(cluster.directory, "revoke", "gone")
             await pool.run_round(2, ["new"])

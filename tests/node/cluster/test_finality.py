@@ -59,7 +59,7 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
         if do_witnesses_return:
             pool.connect_witnesses("ab")
         else:
-            await run_command(pool_path, "reconcile", "--abandon-sites", "--wait-s", 0)
+            await run_command(pool_path, "reconcile", "--abandon-sites", "--no-other-disks", "--wait-s", 0)
         assert [entry.revision for entry in await second_round] == [2, 2]
         assert [entry.revision for entry in await pool.run_round(3, "de")] == [3, 3]
         assert ("discontinuity" in await run_command(pool_path, "status")) != do_witnesses_return

@@ -65,7 +65,7 @@ async def test_site_that_joined_after_the_backup_is_awaited(pool):
         await pool.wait_for_recovery(["late"])
         await run_command(cluster.directory, "revoke", "late")  # It may still hold a revision.
         await pool.wait_for_recovery(["late"])
-        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
         await pool.wait_for_recovery()
 
 
@@ -115,7 +115,7 @@ async def test_revisions_of_an_abandoned_site_keep_their_numbers_or_are_named(po
     async with restore_cluster(pool) as cluster:
         await run_command(cluster.directory, "revoke", "gone")
         await pool.wait_for_recovery(["gone"])
-        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+        await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
         await pool.enroll_sites("new")
         await pool.run_round(kept_number + 1, ["new"])
         *kept, head = [signed.message for signed in await pool.administrator.list_revisions()]
@@ -298,7 +298,7 @@ async def test_stalled_uploads_of_a_site_do_not_block_the_administrator(pool):
             await stalled_count.acquire()
         async with asyncio.timeout(BODY_IDLE_TIMEOUT_S - 5):  # Before the node ends the stalled uploads.
             await run_command(cluster.directory, "revoke", "a", "b")
-            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
         for upload in uploads:
             upload.cancel()
         await asyncio.gather(*uploads, return_exceptions=True)

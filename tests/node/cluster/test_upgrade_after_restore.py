@@ -20,6 +20,6 @@ async def test_site_that_may_have_taken_part_in_a_lost_round_blocks_an_upgrade(p
             await pool.wait_for_finality()
             await run_command(pool_path, "status")
         async with restore_cluster(pool) as cluster:
-            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites")
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0, "--abandon-sites", "--no-other-disks")
             outdated = await find_outdated_programs(pool.administrator)
     assert (outdated.sites, outdated.idle_sites) == (({"a": None}, {}) if has_lost_round else ({}, {"a": None}))

@@ -37,6 +37,7 @@ def reconcile_pool(
     as_json: bool,
     root_key_path: Path | None = None,
     allows_one_region: bool = False,
+    has_no_other_disks: bool = False,
 ) -> None:
     """``keep_members`` has no effect: the pool log has every revocation."""
     root_key_path = root_key_path or get_root_key_path(credentials)
@@ -69,7 +70,8 @@ def reconcile_pool(
         if (status := await wait_for_sites(client)).state != "serving":
             if not abandons_sites or status.is_storage_full:
                 raise CoframeError(describe_recovery(status) or "")
-            kept = await declare_discontinuity(client, await _load_root_signer(client, credentials, root_key_path))
+            root_signer = await _load_root_signer(client, credentials, root_key_path)
+            kept = await declare_discontinuity(client, root_signer, has_no_other_disks)
             click.echo(
                 f"Signed a discontinuity after revision {kept.revision}. Whatever only these sites stored is "
                 f"abandoned: {format_names(status.pending_sites)}. Run `coframe pool revoke` for each that is gone, "

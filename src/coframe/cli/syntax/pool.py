@@ -182,6 +182,11 @@ _SETUP_COMMANDS = (
             help="After the wait, sign a discontinuity: continue without the missing sites and what only they stored.",
         ),
         Option(
+            ["--no-other-disks", "has_no_other_disks"],
+            is_flag=True,
+            help="Abandon the sites before 65 minutes of their silence: no other disk of the nodes starts until then.",
+        ),
+        Option(
             ["--allow-one-region", "allows_one_region"],
             is_flag=True,
             help="Let one region sign alone, if the pool was restored without the nodes of the other regions.",

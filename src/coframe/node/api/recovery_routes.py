@@ -22,6 +22,7 @@ from coframe.node.recovery.inputs import (
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, DiscontinuitySigned, RecoveryPlan
 from coframe.node.recovery.pool_log import RecoveringError
+from coframe.node.recovery.silence import require_silence
 from coframe.node.recovery.status import read_recovery_status
 from coframe.node.recovery.unlogged_heads import build_sender_record
 from coframe.protocol.api import MAX_PAGE_SIZE
@@ -42,7 +43,7 @@ from coframe.protocol.pool_log import (
     check_segment,
     choose_next_epoch,
 )
-from coframe.protocol.recovery import DISCONTINUITY_PATH, RECOVERY_STATUS_PATH, RecoveryStatus
+from coframe.protocol.recovery import DISCONTINUITY_PATH, NO_OTHER_DISKS_PARAMETER, RECOVERY_STATUS_PATH, RecoveryStatus
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
@@ -211,6 +212,8 @@ async def put_discontinuity(call: Call, _: Member) -> None:
         state, plan = await _plan_discontinuity(call)
         if discontinuity in (item.message for item in state.tail.discontinuities):
             return  # An earlier copy of the request has committed.
+        if not call.get_count(NO_OTHER_DISKS_PARAMETER, 0):
+            require_silence(state)
         expected = _build_discontinuity(call, state, plan, discontinuity.epoch.nonce, discontinuity.time_ms)
         if discontinuity != expected:
             message = (

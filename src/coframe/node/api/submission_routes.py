@@ -7,6 +7,7 @@ from aiohttp import web
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, ANY_STATE, SITE_ROLE, Call, Route
 from coframe.node.recovery.pool_log import RecoveringError
+from coframe.node.recovery.silence import may_predate_discontinuity
 from coframe.node.rounds.ending import abort_round
 from coframe.node.transfers import AnswerProgress
 from coframe.protocol.answer_signatures import AnswerSignature
@@ -22,6 +23,8 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
     await call.wait_until(lambda: view.state.round_number > after)
+    if may_predate_discontinuity(call.context.ledger.log.state):
+        raise RecoveringError  # A site that adopted an abandoned record would ignore the rounds with lower numbers.
     record, phase = view.state.record, view.state.phase
     if record is None:
         return RoundStatus(None, phase, 0)

@@ -99,6 +99,8 @@ class LogDriver:
         await asyncio.sleep(TICK_S + APPOINTMENT_DELAY_PER_MEMBER_S * self._finality.member_count)
         if (state := self._log.state).is_serving:
             await self._finality.appoint_witnesses(state, self._view.state)
+        if (state := self._log.state).is_serving:
+            await self._finality.renew_contact(state)
 
     async def _compact_log(self, state: LogState) -> None:
         delay_s = HEARTBEAT_INTERVAL_S if self._view.state.phase == "open" else SNAPSHOT_DELAY_S

@@ -1,11 +1,14 @@
 """What a serving pool does with its log: it makes entries final, appoints the witnesses and writes snapshots."""
 
+import math
 import secrets
+import time
 from collections.abc import Iterable
 
 import structlog
 from msgspec.structs import replace
 
+from coframe.node.recovery import silence
 from coframe.node.recovery.entry_content import compute_round_block_size
 from coframe.node.recovery.log_state import WITNESSES_KEY, LogState
 from coframe.node.recovery.mode import SitesAppointed
@@ -59,6 +62,7 @@ class Finality:
         self._records = records
         self._replies = replies
         self._members: tuple[bytes | None, list[Member], Enrollments] | None = None  # With their membership version.
+        self._contact_written_at = -math.inf  # Monotonic, so nodes whose clocks differ do not write in turn for ever.
 
     @property
     def member_count(self) -> int:
@@ -74,6 +78,23 @@ class Finality:
             updated = state.advance_final_index(min(final_index, state.tail.index))
             if await self._log.swap_state(state, updated) is None:
                 await self._log.refresh()
+
+    async def renew_contact(self, state: LogState) -> None:
+        """Set ``contact_ms`` while the online witnesses can make entries final."""
+        now_ms, interval_ms = get_unix_time_ms(), silence.CONTACT_INTERVAL_MS
+        if (
+            min(abs(now_ms - (state.contact_ms or 0)), 1000 * (time.monotonic() - self._contact_written_at))
+            < interval_ms
+        ):
+            return
+        replies = self._replies.select_replies(state.mode.epoch)
+        online_ids = {name for name, reply in replies.items() if reply.polled_at_ms > now_ms - silence.MAX_POLL_AGE_MS}
+        sets = [change.witnesses for change in await self._log.read_witnesses(state) if change.witnesses.names]
+        if sets and not any(witnesses.count_missing_writes(online_ids) for witnesses in sets):
+            if await self._log.swap_state(state, replace(state, contact_ms=now_ms)) is None:
+                await self._log.refresh()
+            else:
+                self._contact_written_at = time.monotonic()
 
     async def appoint_witnesses(self, state: LogState, round_state: RoundState) -> None:
         """Make the next round's roster the witness set, once enough of its sites are online."""
@@ -95,7 +116,7 @@ class Finality:
             return
         updated = replace(state, witness_version=state.sequence + 1)
         if not changes[-1].witnesses.names:
-            updated = updated.apply_event(SitesAppointed(secrets.token_hex(32)))
+            updated = replace(updated.apply_event(SitesAppointed(secrets.token_hex(32))), contact_ms=get_unix_time_ms())
         puts = {WITNESSES_KEY: encode_message((*changes, WitnessChange(state.tail.index + 1, witnesses)))}
         block_size = compute_round_block_size(len(changes[-1].witnesses.names) + len(names))
         updated, entry_record = self._log.build_append(updated, "witnesses_changed", puts, block_size)

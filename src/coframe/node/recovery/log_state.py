@@ -1,8 +1,9 @@
 """The one record that every append, finality update and change of the mode compares and swaps."""
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.node.recovery.mode import AwaitingWitnesses, ModeEvent, PoolMode, Serving, advance_mode
+from coframe.node.recovery.mode import AwaitingWitnesses, ModeEvent, PoolMode, Restarted, Serving, advance_mode
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.pool_log import Discontinuity, Epoch, LogEntry, RecoveryNeeds
 from coframe.protocol.rounds import ZERO_DIGEST
@@ -59,6 +60,9 @@ class LogState(Message, frozen=True):
     witness_version: Count = 0  # Increases whenever the record ``WITNESSES_KEY`` may have changed.
     rewrite_count: Count = 0  # Of the recoveries that replaced records which a running worker may have cached.
     unlogged_revision: Count | None = None  # The head that a release without a log had published.
+    # Unix times for the rule of ``silence``.
+    contact_ms: Count | UnsetType = UNSET  # When the pool last served, with W of its witnesses online.
+    restarted_at_ms: Count | UnsetType = UNSET  # When the newest recovery began.
 
     @property
     def is_serving(self) -> bool:
@@ -91,7 +95,8 @@ class LogState(Message, frozen=True):
         return RecoveryNeeds(self.final_revision, ()) if is_unconfirmed else None
 
     def apply_event(self, event: ModeEvent) -> "LogState":
-        return replace(self, mode=advance_mode(self.mode, event))
+        restarted_at_ms = get_unix_time_ms() if isinstance(event, Restarted) else self.restarted_at_ms
+        return replace(self, mode=advance_mode(self.mode, event), restarted_at_ms=restarted_at_ms)
 
     def advance_final_index(self, final_index: int) -> "LogState":
         if self.pending is None or final_index < self.pending.index:

@@ -3,10 +3,13 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec import UNSET
+
 from coframe.node.recovery.inputs import read_held_revocations
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import RecoveryPlan
 from coframe.node.recovery.replies import WitnessReply
+from coframe.node.recovery.silence import is_contact_expired
 from coframe.node.state.enrollments import Enrollments
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.members import Member, Role
@@ -23,6 +26,11 @@ class PromiseCounter:
     members: Sequence[Member]
     enrollments: Enrollments
     held_revocations: frozenset[str] = frozenset()
+    contact_ms: int | None = None  # None never expires.
+
+    @property
+    def is_contact_expired(self) -> bool:
+        return self.contact_ms is not None and is_contact_expired(self.contact_ms)
 
     def find_missing_replies(
         self, replies: Mapping[str, WitnessReply], plan: RecoveryPlan | None = None
@@ -45,7 +53,17 @@ class PromiseCounter:
         promised_ids |= {get_id(member.name) for member in administrators + joining}
         enrolled_ids = [get_id(member.name) for member in self._list_possible_holders()]
         has_administrator = any(member.is_active_administrator for member in administrators)
-        return find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
+        missing = find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
+        if not self.is_contact_expired:
+            return missing
+        # Any administrator may have made a discontinuity that these disks and their witnesses predate.
+        absent_ids = {get_id(item.name) for item in self._list_possible_holders() if item.role is Role.ADMINISTRATOR}
+        absent_ids -= promised_ids
+        if has_administrator and not absent_ids:
+            return missing
+        known = missing or MissingPromises(0, (), False)
+        site_count = known.site_count + len(absent_ids.difference(known.witness_ids))
+        return MissingPromises(site_count, tuple(sorted(absent_ids.union(known.witness_ids))), not has_administrator)
 
     def _list_possible_holders(self) -> list[Member]:
         """Return the sites that a later entry may have appointed, and the administrators who may have enrolled more.
@@ -61,4 +79,6 @@ class PromiseCounter:
 async def read_promise_counter(metadata: MetadataStore, ledger: Ledger, state: LogState) -> PromiseCounter:
     changes, members = await ledger.log.read_witnesses(state), await ledger.list_members()
     enrollments, held_revocations = await ledger.enrollments.read_enrollments(), await read_held_revocations(metadata)
-    return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations)
+    # Release 0.5.0 stored no contact. Its newest opening precedes the restart of the upgrade, and so is as safe.
+    contact_ms = (await ledger.get_state()).opened_at_ms if state.contact_ms is UNSET else state.contact_ms
+    return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations, contact_ms)

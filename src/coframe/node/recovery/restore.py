@@ -2,6 +2,8 @@
 
 import secrets
 
+from msgspec import UNSET
+
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
 from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState, LogTail
 from coframe.node.recovery.mode import AdoptingLog
@@ -9,6 +11,7 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.state.node_set import HELD_NODE_REQUEST_KEY
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.pool_log import Epoch, LogSegment, choose_next_epoch
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
 # Releases before 0.5.0 kept an unfinished recovery under these.
@@ -17,15 +20,22 @@ EARLIER_RETENTION_KEY = "restore/retention"
 EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
 
 
-def build_restore_records(log: LogSegment | None, head_revision: int) -> dict[str, bytes]:
-    """A backup of a release before 0.5.0 has no ``log``."""
+def build_restore_records(
+    log: LogSegment | None, head_revision: int, has_one_administrator: bool = False
+) -> dict[str, bytes]:
+    """A backup of a release before 0.5.0 has no ``log``.
+
+    A restore compares the backup's log with its administrator's, which is as good as that administrator's answer.
+    """
     if log is None:
         epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
     else:
         head, (tail, records) = log.head.message, build_entry_records(log.entries)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
     records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
-    return records | {LOG_STATE_KEY: encode_message(LogState(0, AdoptingLog(epoch), tail, final_index, head_revision))}
+    contact_ms = get_unix_time_ms() if has_one_administrator else UNSET
+    state = LogState(0, AdoptingLog(epoch), tail, final_index, head_revision, contact_ms=contact_ms)
+    return records | {LOG_STATE_KEY: encode_message(state)}
 
 
 async def continue_earlier_recovery(metadata: MetadataStore) -> None:

@@ -20,6 +20,10 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MetadataStore
 
 FINALITY_GRACE_PERIOD_MS = 5000  # A shorter wait for acknowledgments is part of every publication.
+EXPIRED_CONTACT_ADVICE = (
+    "The nodes' disks have had no contact with the sites for over an hour, and may predate a discontinuity, so each "
+    "administrator must run `coframe pool reconcile`"
+)
 
 
 async def read_recovery_status(
@@ -81,7 +85,9 @@ async def _add_missing_promises(
     counter, replies = await read_promise_counter(metadata, ledger, state), await read_replies(metadata, mode.epoch)
     missing, plan = counter.find_missing_replies(replies, mode.plan), mode.plan
     if missing is not None:
-        status = replace(status, awaits_all_members=any(not change.witnesses.names for change in counter.changes))
+        awaits_all_members = any(not change.witnesses.names for change in counter.changes)
+        is_contact_expired = counter.is_contact_expired and not awaits_all_members
+        status = replace(status, awaits_all_members=awaits_all_members, is_contact_expired=is_contact_expired)
     elif plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era:
         # Any site may hold the headers, or the log of that era.
         missing = MissingPromises(1, _list_other_sites(counter, replies), False)
@@ -155,6 +161,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
             "reconcile --abandon-sites`."
         )
     if not status.missing_site_count:
+        if status.is_contact_expired:
+            return f"The pool is read-only. {EXPIRED_CONTACT_ADVICE}."
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."
@@ -182,6 +190,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
             "; one that has yet to join must run `coframe site join` (0.6.0 or later), and an administrator "
             "`coframe pool reconcile`"
         )
+    if status.is_contact_expired and (status.needs_administrator or status.has_pending_administrator):
+        remedy += f". {EXPIRED_CONTACT_ADVICE}"
     if status.retired_sites:
         names = "some of them" if hides_sites else format_names(status.retired_sites)
         remedy += (
