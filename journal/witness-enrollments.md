@@ -46,7 +46,7 @@ A reissue from before 0.6.0 has no record, so disks from before *that* reissue c
 | **Wait for every enrolled site and administrator** | Only an administrator enrolls, and its log has each command. A restore already did this, with a record of its own, which is now deleted. |
 
 An invited site cannot join a recovering pool, so waiting for it would be a deadlock. Its attempt to join counts as its answer, [unless it holds a later log](bugs/repeated-join-forks-chain.md). A revocation during the recovery excuses no member, since it may hold the later log.
-One gap remains: [an enrollment that the administrator's log lacks](bugs/enrollment-missing-from-log.md).
+[An enrollment that the administrator's log lacks](bugs/enrollment-missing-from-log.md) now delays the appointment.
 
 ## Disks from before a discontinuity
 

@@ -22,6 +22,7 @@ from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.client.credentials import Credentials
 from coframe.client.node_monitor import NodeMonitor
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import Witness
 from coframe.concurrency.processes import raise_open_file_limit
 from coframe.concurrency.tasks import map_concurrently
 from coframe.node.settings import NodeOptions
@@ -75,6 +76,8 @@ async def measure_pool(directory: Path, site_count: int, node_count: int, repeat
         await administrator.put_members(
             [Member(f"site-{index}", invitation_hash=hash_bytes(token)) for index, token in enumerate(tokens)]
         )
+        async with Witness(administrator) as witness:  # The first appointment waits for this.
+            await witness.fetch_current_log()
         sites = []
         for index in range(site_count):
             site = Credentials(credentials.identity, f"site-{index}", SigningKey.generate())

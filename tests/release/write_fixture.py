@@ -16,6 +16,7 @@ from coframe.admin.pool_directory import create_pool
 from coframe.alignment import generate_frame
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
 from coframe.model.data import EpisodeSource
 from coframe.model.stem import Stem
 from coframe.node.settings import NodeOptions
@@ -55,6 +56,8 @@ async def write_state(directory: Path) -> None:
         SiteClient(directory / "site", credentials, create_contributor()) as site,
     ):
         await client.put_members([Member("site", public_key=credentials.key.public_key)])
+        async with Witness(client) as witness:  # The first appointment waits for this.
+            await witness.fetch_current_log()
         await site.run_round()
         await export_bundle(client, directory / "bundle", [cluster.get_node_directory(0).blobs_directory])
         submission = await site.prepare_submission(await site.wait_for_round())

@@ -120,11 +120,18 @@ class PoolFixture(AsyncExitStack):
         credentials = Credentials(self.administrator.credentials.identity, name, key or SigningKey.generate())
         return await self.enter_async_context(PoolClient(credentials, ClientOptions(retry_timeout_s=60)))
 
+    async def _put_members(self, members: Sequence[Member]) -> None:
+        """No first witnesses are appointed until an administrator has stored the enrollment."""
+        await self.administrator.put_members(members)
+        if not self._starts_witness:
+            async with Witness(self.administrator) as witness:
+                await witness.fetch_current_log()
+
     async def enroll_members(self, *names: str, role: Role = Role.SITE) -> list[PoolClient]:
         """Return a client for each new member. These members do not train, and are not witnesses."""
         clients = [await self.create_client(name) for name in names]
         members = [Member(client.credentials.name, role, client.credentials.key.public_key) for client in clients]
-        await self.administrator.put_members(members)
+        await self._put_members(members)
         self._member_clients += clients * (role in (Role.SITE, Role.ADMINISTRATOR))
         return clients
 
@@ -136,7 +143,7 @@ class PoolFixture(AsyncExitStack):
             credentials = Credentials(self.credentials.identity, name, SigningKey.generate())
             source = EpisodeSource(generate_episodes(create_stem(MODEL), len(self.sites), 32))
             site = SiteClient(self.get_site_directory(name), credentials, contributor_type(source))
-            await self.administrator.put_members([Member(name, public_key=credentials.key.public_key)])
+            await self._put_members([Member(name, public_key=credentials.key.public_key)])
             self.sites[name] = await self.enter_async_context(site)
 
     async def load_site(self, name: str, directory: Path, contributor: Contributor) -> None:

@@ -76,6 +76,8 @@ async def _replace_sites(
             site.name, public_key=public_key, reinstated_round=last_round, organization=site.organization or UNSET
         )
     await client.put_members(list(members.values()))
+    async with Witness(client) as witness:  # The pool appoints its first witnesses only after this.
+        await witness.fetch_current_log()
     return last_round + 1
 
 

@@ -388,13 +388,28 @@ class Script(RecoverySchedule):
 
     async def roll_back_before_an_enrollment_that_no_command_stored(self) -> None:
         await self._start_command(PoolClient.get_member)
-        snapshot = take_snapshot(self._pool)
-        await self._reader.start_task(self._enroll(create_client(self._pool, "admin")))
-        await self.publish_revisions((2,))
+        snapshot, client = take_snapshot(self._pool), create_client(self._pool, "admin")
+        (await self._reader.start_task(self._enroll(client))).start()
+        await asyncio.sleep(20)
+        status = await self._reader.start_task(fetch_recovery_status(client))
         self._sites[2].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         self._start_command(self._wait_for_service)
         await self.publish_revisions()
+        assert "stored the sites' enrollment" in describe_recovery(status)
+
+    async def store_an_enrollment_later(self, is_second_copy: bool) -> None:
+        await self._start_command(PoolClient.get_member)
+        snapshot, copied_log = take_snapshot(self._pool), self._administrator_log.log
+        (await self._reader.start_task(self._enroll(create_client(self._pool, "admin")))).start()
+        await asyncio.sleep(10)
+        await self._start_command(PoolClient.get_member)
+        await self.publish_revisions((2,))
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        if is_second_copy:
+            self._administrator_log.log = copied_log
+        await self._require_wait_for("site2", present_indices=(0, 1))
 
     async def replace_departed_sites(self, has_root_key: bool) -> None:
         await self.publish_revisions()
@@ -630,7 +645,15 @@ def test_join_attempt_with_an_earlier_log_answers_for_a_reissued_site():
     run_script(Script.rejoin_with_the_previous_log_after_a_restart)
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="enrollment-missing-from-log: no recovery awaits that site")
+def test_site_is_awaited_once_a_later_command_has_stored_its_enrollment():
+    run_script(partial(Script.store_an_enrollment_later, is_second_copy=False))
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="enrollment-missing-from-log: an outdated directory answers")
+def test_outdated_copy_of_the_administrators_directory_starts_no_second_chain():
+    run_script(partial(Script.store_an_enrollment_later, is_second_copy=True))
+
+
 def test_enrollment_that_no_administrator_has_stored_starts_no_second_chain():
     run_script(Script.roll_back_before_an_enrollment_that_no_command_stored)
 

@@ -124,7 +124,9 @@ async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegme
         is_superseded = state.is_serving or head.epoch >= state.mode.epoch
         event = Restarted(secrets.token_hex(32), head.epoch) if is_superseded else InputChanged()
         record = build_gap_record(state.tail.index, tail.snapshot_index)
-        await log.swap_state(state, replace(state.apply_event(event), tail=tail, final_index=final_index), record)
+        unstored_index = tail.index if tail.index > final_index else UNSET  # A site may have sent the segment.
+        updated = replace(state.apply_event(event), tail=tail, final_index=final_index, unstored_index=unstored_index)
+        await log.swap_state(state, updated, record)
 
 
 async def store_inputs(log: PoolLog, records: Mapping[str, bytes], outdated_revision: int | None = None) -> None:

@@ -60,6 +60,8 @@ class LogState(Message, frozen=True):
     witness_version: Count = 0  # Increases whenever the record ``WITNESSES_KEY`` may have changed.
     rewrite_count: Count = 0  # Of the recoveries that replaced records which a running worker may have cached.
     unlogged_revision: Count | None = None  # The head that a release without a log had published.
+    # The newest entry that may enroll a site, until it is final or an administrator has stored it.
+    unstored_index: Count | UnsetType = UNSET
     # Unix times for the rule of ``silence``.
     contact_ms: Count | UnsetType = UNSET  # When the pool last served, with W of its witnesses online.
     restarted_at_ms: Count | UnsetType = UNSET  # When the newest recovery began.
@@ -99,9 +101,13 @@ class LogState(Message, frozen=True):
         return replace(self, mode=advance_mode(self.mode, event), restarted_at_ms=restarted_at_ms)
 
     def advance_final_index(self, final_index: int) -> "LogState":
+        updated = replace(self.mark_stored(final_index), final_index=final_index)
         if self.pending is None or final_index < self.pending.index:
-            return replace(self, final_index=final_index)
-        return replace(self, final_index=final_index, final_revision=self.pending.number, pending=None)
+            return updated
+        return replace(updated, final_revision=self.pending.number, pending=None)
+
+    def mark_stored(self, index: int) -> "LogState":
+        return replace(self, unstored_index=UNSET) if self.unstored_index and self.unstored_index <= index else self
 
     def skip_sequence(self) -> "LogState":
         """Outrank the copies in workers that outlive a return to older disks. No safety rests on the clock."""

@@ -174,11 +174,13 @@ class PoolLog:
         block_size: int = BLOCK_SIZE,
         revision: Revision | None = None,
         is_allowed_in_recovery: bool = False,
+        is_enrollment: bool = False,
         build_indexed_records: Callable[[int], Mapping[str, bytes]] = lambda _: {},
     ) -> bool:
         """As ``MetadataStore.transact``, with an entry. ``revision`` is the one that the write publishes.
 
         ``build_indexed_records`` gets the entry's index, and returns further puts.
+        With ``is_enrollment``, no first witnesses are appointed until an administrator has stored the entry.
         Raises ``RecoveringError`` during a recovery. With ``is_allowed_in_recovery`` it then writes without an entry,
         which suits only records that are not logged.
         """
@@ -188,6 +190,8 @@ class PoolLog:
                 index = state.tail.index + 1
                 records = {**puts, **build_event_record(index, events), **build_indexed_records(index)}
                 updated, entry_record = self.build_append(state, event, records, block_size, revision)
+                if is_enrollment:
+                    updated = replace(updated, unstored_index=index)
                 if await self.swap_state(state, updated, records | entry_record, delete_prefixes, expected=expected):
                     return True
                 previous, state = state, await self.refresh()

@@ -119,6 +119,8 @@ async def _add_missing_acknowledgments(
     if not is_withheld and not needs_retired_witness(changes, counter.enrollments.collect_active_ids(counter.members)):
         return status
     sets = [change.witnesses for change in changes if change.witnesses.names]
+    if not sets and state.unstored_index:
+        return replace(waiting, needs_administrator=True)
     if not sets:
         candidates = await list_candidates(ledger, records, await ledger.get_state(), counter.members)
         sets = [choose_witnesses(*candidates, counter.enrollments.counts)]
@@ -163,6 +165,11 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
     if not status.missing_site_count:
         if status.is_contact_expired:
             return f"The pool is read-only. {EXPIRED_CONTACT_ADVICE}."
+        if status.needs_administrator and status.state != "recovering":
+            return (
+                "The new revision is withheld until an administrator has stored the sites' enrollment: run `coframe "
+                "pool reconcile` with a writable directory."
+            )
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
         return "The pool is read-only while its nodes recover. If this lasts, see `log_step_failed` in their logs."

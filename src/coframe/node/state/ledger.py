@@ -683,7 +683,11 @@ class Ledger:
         return self._watch_messages(MEMBER_PREFIX, Member)
 
     async def swap_members(
-        self, changes: Sequence[tuple[Member | None, Member]], is_rotation: bool = False, is_own_key: bool = False
+        self,
+        changes: Sequence[tuple[Member | None, Member]],
+        is_rotation: bool = False,
+        is_own_key: bool = False,
+        is_enrollment: bool = False,
     ) -> bool:
         """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record.
 
@@ -725,6 +729,7 @@ class Ledger:
             event="members_changed",
             events=events,
             block_size=SIGNED_CHANGE_BLOCK_SIZE if request_hash else BLOCK_SIZE,
+            is_enrollment=is_enrollment,
             build_indexed_records=build_records,
         )
 

@@ -268,7 +268,8 @@ class Membership:
             changes.sort(key=lambda change: not change[1].is_active_administrator)
             for start in range(0, len(changes), MEMBERS_PER_TRANSACTION):
                 batch = _include_administrator(changes[start : start + MEMBERS_PER_TRANSACTION], administrator)
-                if not await self._ledger.swap_members(batch):
+                has_site = any(member.role is Role.SITE and not member.is_revoked for _, member in batch)
+                if not await self._ledger.swap_members(batch, is_enrollment=has_site):
                     break
             else:
                 return
