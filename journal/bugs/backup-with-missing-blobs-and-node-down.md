@@ -24,3 +24,4 @@ as it does to `not_found`, so the backup fails. `tests/node/cluster/test_mixed_a
 
 **Cost.** After such a timeout, the nodes may read each remaining blob twice. A backup that fails during a download takes two retry timeouts.
 If only the absent node has a blob, as after a second node's disk failure, or if most nodes have a wrong archive and an earlier release, the run reports it as missing or lost. The next run requests it again.
+A later review asked whether this takes unknown for absent. It does, but the run deletes nothing, fails if a restore needs the blob, and counts it otherwise. Its message claimed that the pool "no longer has" the blob; it now speaks of the running nodes.

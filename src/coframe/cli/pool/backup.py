@@ -26,8 +26,8 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
     click.echo(f"{directory} holds {round_count} rounds, up to revision {head_revision}.")
     if missing_count:
         click.echo(
-            f"The pool no longer has {missing_count} of their blobs. Unless retention, a restore or a site's list "
-            "of readers explains this, check each node's archive; the next backup requests them again."
+            f"The running nodes lack {missing_count} of their blobs. Unless retention, a restore or a site's list of "
+            "readers explains this, start any node that is down and check each archive; the next backup asks again."
         )
 
 
