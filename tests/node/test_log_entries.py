@@ -378,7 +378,8 @@ async def test_pool_of_an_earlier_release_gets_a_log_or_continues_its_recovery(
 )
 async def test_upgraded_pool_appoints_its_sites_once_each_has_compared_its_head(ledger, other_reply, is_appointed):
     await Membership(ledger).put_members([SITE, Member("other", public_key="4" * 64)])
-    state = await ledger.log.swap_state(ledger.log.state, replace(ledger.log.state, unlogged_revision=0))
+    upgraded = replace(ledger.log.state.mark_stored(ledger.log.state.tail.index), unlogged_revision=0)
+    state = await ledger.log.swap_state(ledger.log.state, upgraded)
     reply = WitnessReply(state.mode.epoch.nonce, polled_at_ms=get_unix_time_ms())
     replies = {SITE.name: reply} | ({} if other_reply is None else {"other": replace(reply, **other_reply)})
     records = AsyncMock(get_standings=AsyncMock(return_value={}))

@@ -42,12 +42,12 @@ async def test_recovery_does_not_give_up_weights_whose_read_fails():
 
 @pytest.mark.parametrize("has_volume", [False, True])
 async def test_recovery_discards_no_round_while_only_the_archive_has_blobs(has_volume):
-    """The archive has every report, and no blob of round 0. A volume from before round 3 has the genesis."""
+    """The archive has two reports, and no blob of round 0. A volume from before round 3 has the genesis."""
 
     def read_blob(blob):
-        if blob == "roster 3" or (blob == "genesis" and not has_volume):
+        if blob == "report 3" or (blob == "genesis" and not has_volume):
             raise ABSENT
-        return Mock(record=Mock(roster=blob.replace("report", "roster")), revision=None)
+        return Mock(revision=None)
 
     results = [Mock(report=f"report {number}") for number in (1, 2, 3)]
     ledger = AsyncMock(get_result=AsyncMock(return_value=results[0]))
@@ -57,7 +57,7 @@ async def test_recovery_discards_no_round_while_only_the_archive_has_blobs(has_v
     state = Mock(phase="ended", head=Mock(weights="weights"), result=results[-1], ended_round_number=3)
     assert await planner._lacks_newest_blobs(state, None) == has_volume
     if has_volume:
-        assert await planner._select_usable_results(results, 3) == results[:2]
+        assert await planner._select_usable_results(results) == results[:2]
     else:
         with pytest.raises(RefusalError, match="mount the blob volumes"):
-            await planner._select_usable_results(results, 3)
+            await planner._select_usable_results(results)

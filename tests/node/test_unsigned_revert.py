@@ -17,6 +17,7 @@ from tests.storage.blobs.store_cluster import StoreCluster
 async def test_unreadable_weights_justify_a_revert_only_if_a_majority_lacks_them(tmp_path):
     revisions, cluster = create_linear_chain(2), StoreCluster(tmp_path, 3, StorageOptions())
     records = SimpleNamespace(get_revision=AsyncMock(side_effect=lambda _, number: revisions[number]))
+    records.get_latest_report = AsyncMock(return_value=None)
     state, config = SimpleNamespace(head=revisions[1], round_number=1), describe_blob(BlobKind.RECORD, 0, b"")
     arguments = state, PoolSettings(config, revert_to=0), PoolSettings(config)
     try:
