@@ -17,7 +17,7 @@ The first sketch counted only the silence that the signing disks had seen. That 
 The signing nodes can vouch only for the time since their own start, hence the second time in part 2. `has_newer_disks` in the test is this case.
 
 That case showed another fault. The recovering pool served its stored round record, number 22 of the abandoned chain, to a simulated site of the new chain, which then ignored rounds 4 to 21.
-Disks with an expired contact now serve no record until they have resumed.
+Disks with an expired contact now serve the sites no record until they have resumed.
 
 ## The period
 

@@ -184,6 +184,9 @@ class RecoverySchedule:
         for site in self._sites:
             site.start()
         self._start_command(self._wait_for_service)
+        # The discontinuity may have abandoned a rotation. No daemon then has the key for which this recovery waits.
+        if self._rotations and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
+            await self._start_command(partial(self._force_discontinuity, has_no_other_disks=True))
 
     async def _run_final_round(self) -> None:
         for site in self._sites:

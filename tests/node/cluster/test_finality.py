@@ -12,6 +12,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.recovery.entry_content import ROUND_BLOCK_SIZE
 from coframe.node.recovery.finality import MIN_COMPACTED_SIZE
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.site.evidence import load_evidence
@@ -59,6 +60,8 @@ async def test_revision_is_withheld_until_the_witnesses_or_the_root_key_answer(
         if do_witnesses_return:
             pool.connect_witnesses("ab")
         else:
+            with pytest.raises(CoframeError, match="can be abandoned only from"):
+                await run_command(pool_path, "reconcile", "--abandon-sites", "--wait-s", 0)
             await run_command(pool_path, "reconcile", "--abandon-sites", "--no-other-disks", "--wait-s", 0)
         assert [entry.revision for entry in await second_round] == [2, 2]
         assert [entry.revision for entry in await pool.run_round(3, "de")] == [3, 3]

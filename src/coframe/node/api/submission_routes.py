@@ -23,7 +23,7 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
     await call.wait_until(lambda: view.state.round_number > after)
-    if may_predate_discontinuity(call.context.ledger.log.state):
+    if not member.is_reader and may_predate_discontinuity(call.context.ledger.log.state):
         raise RecoveringError  # A site that adopted an abandoned record would ignore the rounds with lower numbers.
     record, phase = view.state.record, view.state.phase
     if record is None:
