@@ -11,6 +11,7 @@ with another copy of the directory, or by a command that died before it stored t
 
 **Fix.** The nodes appoint the first sites only once an administrator has acknowledged the newest enrollment's entry (`unstored_index` in the log's state). Until then no revision is final, so a rollback has nothing to fork.
 A log that a recovery adopts needs that acknowledgment again, since a site may have sent it. Later enrollments need none: sites witness them.
+At first the core worker cleared the index from the stored reply. A test on real processes that restarts right after `pool enroll` then waited for a second command. The API worker now clears it before it replies.
 
 **Cost.** `pool enroll` stores its entry anyway, so it costs one more write. A pool that is enrolled only through the API withholds its first revision until any `coframe pool` command has run, and its status says so.
 The same holds after a discontinuity or the revocation of all sites.

@@ -58,7 +58,10 @@ class UpgradedPool:
         async with (
             LocalCluster(self.directory / directory_name),
             PoolClient(load_credentials(self.admin_directory)) as self.administrator,
+            AsyncExitStack() as stack,
         ):
+            if self.release not in ROOTLESS_RELEASES.values():  # The archive's contact with its site has expired.
+                await stack.enter_async_context(Witness(self.administrator))
             yield
 
     async def upgrade_site(self) -> None:

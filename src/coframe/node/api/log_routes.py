@@ -16,7 +16,7 @@ from coframe.node.http_buffers import build_reply, send_buffer
 from coframe.node.keys.history_checker import build_log_head
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import AwaitingWitnesses, Restarted, Resuming
-from coframe.node.recovery.pool_log import LostEntryError
+from coframe.node.recovery.pool_log import LostEntryError, PoolLog
 from coframe.node.recovery.replies import WitnessReply, format_invitation_id
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -114,6 +114,15 @@ async def require_witness(call: Call, member: Member) -> None:
         if not any(witness_id in change.witnesses.list_ids() for change in changes):
             message = f"key {call.public_key} of {member.name!r} was revoked or replaced"
             raise RefusalError(Reason.UNAUTHENTICATED, message)
+
+
+async def _record_stored_enrollment(log: PoolLog, report: WitnessReport, state: LogState) -> None:
+    """``report`` is an administrator's. Its command ends only after this write, so a restart cannot undo it."""
+    while True:
+        index = state.tail.index if _is_current(report, state) else get_acknowledged_index(report, state.mode.epoch)
+        if (updated := state.mark_stored(index)) == state or await log.swap_state(state, updated):
+            return
+        state = await log.refresh()
 
 
 async def _record_reply(call: Call, member: Member, report: WitnessReport, state: LogState) -> None:
@@ -219,6 +228,8 @@ async def synchronize_log(call: Call, member: Member) -> web.StreamResponse:
     if (request := _request_chain(call, report)) is not None:
         return build_reply(request)
     state = await _check_report(context, report)
+    if member.is_active_administrator:
+        await _record_stored_enrollment(log, report, state)
 
     def is_reply_obsolete() -> bool:
         return (log.state.mode.epoch, log.state.is_serving) != (state.mode.epoch, state.is_serving)

@@ -110,14 +110,7 @@ class Finality:
         names, quorum, organizations = await list_candidates(self._ledger, self._records, round_state, members)
         replies, oldest_ms = self._replies.select_replies(state.mode.epoch), get_unix_time_ms() - ONLINE_PERIOD_MS
         if state.unstored_index is not UNSET and not changes[-1].witnesses.names:
-            # A recovery from earlier disks awaits only the sites that an administrator's log names.
-            administrator_ids = (
-                enrollments.get_current_id(item.name) for item in members if item.is_active_administrator
-            )
-            stored_index = max((replies[name].index for name in administrator_ids if name in replies), default=0)
-            if (updated := state.mark_stored(stored_index)) != state and not await self._log.swap_state(state, updated):
-                await self._log.refresh()
-            return
+            return  # A recovery from earlier disks awaits only the sites that an administrator's log names.
         if state.awaits_first_sites and not enrollments.collect_active_ids(members) <= list_serving_ids(replies):
             return  # Any one site may hold a later revision of the earlier release.
         online_ids = [witness_id for witness_id, reply in replies.items() if reply.polled_at_ms > max(oldest_ms, 0)]
