@@ -22,10 +22,10 @@ from coframe.formats import RoundFormat
 from coframe.formats.loading import ContextLoader
 from coframe.node.api.refusal_pauses import create_pause_middleware
 from coframe.node.http_buffers import send_buffer
+from coframe.node.recovery.lost_updates import recompute_update
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import IntegrityError
-from coframe.replay.round_replay import recompute_published_update
 from coframe.storage.congestion import measure_receive_idle_time, reset_connection
 from coframe.storage.crash_points import is_fault_injected
 from tests.deterministic import control
@@ -44,7 +44,7 @@ class _TraceLogger:
 
 
 async def _refuse_recomputation(*_: object) -> bytes:
-    raise IntegrityError("the simulated model has no replay")
+    raise IntegrityError("the simulated model cannot recompute an update")
 
 
 @cache
@@ -105,7 +105,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
             loop.now - exchange.received_at if exchange is not None else math.inf
         ),
         ContextLoader: partial(SimulatedLoader, world),
-        recompute_published_update: _refuse_recomputation,
+        recompute_update: _refuse_recomputation,
         needs_conversion: lambda *_: False,
         is_fault_injected: lambda fault: getattr(world.hosts[PROCESS.get().host], fault),
         reset_connection: lambda _: None,

@@ -91,31 +91,13 @@ async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> N
     computation = await recomputer.start_round(report.get_private_record(), report.secret)
     verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
     if _check_quorum(report) and report.revision is not None and report.metrics is not None:
-        await _compute_halved_update(recomputer, computation, report, worker_sums)
+        accepted, context = select_accepted(report.submissions), computation.context
+        update, _ = await recomputer.compute_update(computation, accepted, worker_sums)
+        for _ in range(min(report.metrics.halving_count, context.config.gates.max_halving_count)):
+            update = context.rules.update_codec.halve_update(update, len(context.base_weights))
+        expected = describe_blob(BlobKind.REVISION, report.record.round_number, update)
+        require_equal("the update", report.revision.update, expected)
     _check_review(computation, report, verdicts, None)  # A round with open deltas has no shares.
-
-
-async def recompute_published_update(recomputer: Recomputer, report: RoundReport) -> Bytes:
-    """Return the content of ``report.revision.update``. Raises ``IntegrityError`` if the deltas give another."""
-    recomputer.omit_withheld_episodes()
-    computation = await recomputer.start_round(report.get_private_record(), report.secret)
-    _, worker_sums = await recompute_verdicts(recomputer, computation, select_accepted(report.submissions))
-    return await _compute_halved_update(
-        recomputer, await recomputer.sum_fills(computation, report), report, worker_sums
-    )
-
-
-async def _compute_halved_update(
-    recomputer: Recomputer, computation: RoundComputation, report: RoundReport, worker_sums: Sequence[bytes]
-) -> Bytes:
-    """Take the number of halvings from ``report``, and check the result against its revision."""
-    context, halving_count = computation.context, report.metrics.halving_count if report.metrics else 0
-    update, _ = await recomputer.compute_update(computation, select_accepted(report.submissions), worker_sums)
-    for _ in range(min(halving_count, context.config.gates.max_halving_count)):
-        update = context.rules.update_codec.halve_update(update, len(context.base_weights))
-    expected = describe_blob(BlobKind.REVISION, report.record.round_number, update)
-    require_equal("the update", report.revision and report.revision.update, expected)
-    return update
 
 
 async def recompute_verdicts(
