@@ -51,3 +51,7 @@ The rule assumes that an administrator's directory is not rolled back with the n
 ## The search
 
 From seed 500800000 on, each odd seed scales the periods to seconds, loses most sites for good, and after the discontinuity returns all nodes to the snapshot with only the abandoned sites running.
+With the administrators' rule disabled, 8 of the first 20 such seeds fork. With it, 2,000 schedules (600 from seed 500810000 and 1,400 from 500820000, half of them of this kind) had no violation.
+
+An earlier, unfinished run from seed 500800000 had six stalls. In the one that was traced, the discontinuity had [abandoned a key rotation](bugs/abandoned-rotation-locks-site-out.md), so the next recovery waited for a key that no daemon has.
+The new step now signs a second discontinuity if a schedule with a rotation stalls, as the older steps do. All six then pass.
