@@ -10,10 +10,10 @@ import argparse
 import json
 import subprocess
 import sys
-import tempfile
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import psutil
 
@@ -48,12 +48,13 @@ def throttle_workers(runner: psutil.Popen, running_fraction: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--running-fraction", type=float, default=0.3)
-    running_fraction = parser.parse_args().running_fraction
-    with tempfile.TemporaryDirectory() as directory:
+    parser.add_argument("--output-directory", help="keeps the logs")
+    arguments = parser.parse_args()
+    with nullcontext(arguments.output_directory) if arguments.output_directory else TemporaryDirectory() as directory:
         command = [sys.executable, "-P", "-m", "coframe", "simulate", WORKLOAD_PATH, "-o", f"{directory}/run"]
         runner = psutil.Popen([*command, "--processes", "3"], stdout=subprocess.DEVNULL)
-        if running_fraction < 1:
-            throttle_workers(runner, running_fraction)
+        if arguments.running_fraction < 1:
+            throttle_workers(runner, arguments.running_fraction)
         runner.wait()
         lines = [line for path in Path(directory).glob("run/pool/*.log") for line in path.read_text().splitlines()]
         events = sorted((json.loads(line) for line in lines if '"round_ended"' in line), key=lambda item: item["round"])
