@@ -124,3 +124,13 @@ This is calculated for 500 steps from the figures above and the target's links, 
 | `overhead_s` | 71 to 98 | 84 to 111 |
 
 So the goals of 75 and 90 hold only if the last site has a fast uplink, or if no site saves its delta just before the close. Our first estimate, 67 to 94, gave the publication 4 s and forgot the lost region's link.
+
+## The two peaks above 8 GB
+
+| Peak | Change | Effect |
+|---|---|---|
+| 9.6 GB: an API worker and the maintenance worker each fetched the new weights into memory | A copy of 128 MiB or more streams to the disk, and is hashed on its way (`storage/blobs/streamed_copies.py`). After any failure the old fetch runs, which tries each holder and the archive. | Copying 1.2 GB between two stores raised the process by 34 and 35 MiB instead of 1,175 and 1,165, alternated twice. That gives about 7.3 GB. |
+| 8.6 GB: a standby held the six parts of an imported sum, and their join | The parts arrive in one buffer | 0.6 GB less by their sizes, which gives 8.0 |
+
+**No whole node was measured again,** so both totals are calculated, and the second has no margin. Weights that no node has are still rebuilt in memory.
+Counting the import in the jobs' budget would stop the evaluations for as long as it downloads, which was 82 s.

@@ -29,3 +29,15 @@ An export that began right after the exporter's stripe still competed with its v
 **Cost.** An export for a region that is overdue or disputed, but not lost, begins up to 1 s later. In a pool of one region the leader still chooses the plan, because its size decides how many results must agree.
 
 **Tests.** `tests/deterministic/test_returning_publication.py`, and the tests of a hung peer and of preemption in `tests/node/test_accumulator.py`. They replace two expected failures, which mocked the old internals.
+
+**Measured** on four cores of a shared machine, once each. The report's script and its control exit 0, with no rebuild. In `slow-regions.toml` (42 sites), with the other fixes for slow regions:
+
+| Region a | From the close to the commit, s | `overhead_s` | Its excess over the lost region's |
+|---|---|---|---|
+| Lost | 0.65 | 7.0 | |
+| Slow | 0.67 | 10.1 | The last site's third answer took 4.1 s instead of 1.8 |
+| Region b slow instead | 0.51 | 6.1 | |
+| One link slow | 0.68 | 5.9 | |
+| Cut off for 6 s in every 15 | 0.66 | 10.3 | A cut began at the last receipt, and the slowest downloads took 4.8 s instead of 2.0 |
+
+So the publication no longer depends on the fault, but two rounds missed the goal of 2 s above the lost region's `overhead_s` by about a second.
