@@ -51,6 +51,7 @@ By reading, an import also made the standby repeat work, and no longer does: it 
 Only the fills were the takeover's own work. A fill's term is known once most verdicts are, but whether a site needs one is known when the gates have weighed its delta, 2 to 4 s earlier. The blob is now read then.
 Fetching all reference deltas at the takeover would use the idle link during the election, but a pool of 200 sites has 900 MB of them, and needs few.
 
-BENCH_A
+The standby's wait for its sum and fills fell from 2.37 to 0.08 s, and the round from 17.7 to 15.7 s, in one run of each. **Alternated runs did not confirm a gain in `round_s`.** On 12 idle cores it was 15.4 and 18.7 s without the change, and 17.7 and 16.2 with it,
+where healthy rounds took 4.2 to 5.3. The uploads after the election vary by more than the change saves. Our timeout cut off the third run of each, and the replay of all but one, which matched.
 
 **The goal of 1.5 times is out of reach on these links.** It allows 3 s more than a healthy round, and the election alone takes that.

@@ -18,13 +18,22 @@ So a late refusal costs the gain and nothing else. The verdicts' checksums are c
 
 ## Measurements
 
-BENCH_B
+`benchmarks.rounds.slow_checkers`: 8 `full` sites, and one core worker of each checking region runs 30% of the time. One pool on four cores of a shared machine had the change in its odd rounds. The checker was clean, and the replay matched.
+
+| Seconds, in rounds 2 to 9 | Stripes | Sums before the seal |
+|---|---|---|
+| From the seal to the later of the two fast nodes' results | 0.98, 0.88, 0.63, 0.72 | 0.43, 0.34, 0.34, 0.36 |
+| From the close until a majority has the agreed result | 1.23, 1.35, 1.04, 1.17 | 0.73, 0.80, 0.96, 0.74 |
+| `overhead_s` | 4.68, 4.96, 4.68, 4.19 | 4.79, 4.12, 4.27, 3.68 |
+
+**On 10 idle cores, `round_s` showed no gain,** in three alternated runs: 9.4 to 9.7 s without the change and 9.3 to 10.2 with it, and 9.0 to 9.5 either way without slow nodes. Our timeout ended those runs before they printed the stages or replayed.
+It was not measured alone at full size.
 
 ## Costs and limits
 
 - Each node sends 41 MB instead of 20 within its region, again for each further straggler in the last seconds, and encodes the whole update: 33 CPU ms more.
 - A round with fills does not use it, since their terms are known only at the seal. That is every pool below 256 sites, after its first round. Nor does a model above 64 million weights, for memory.
-- The commit still needs the blobs on a majority: the fastest node of each region, and one more.
+- The commit still needs the blobs on a majority: the fastest node of each region, and one more. That third node is now half of the wait above. A slow node could store the agreed report without finishing its own validation, which is not built.
 
 ## What failed
 

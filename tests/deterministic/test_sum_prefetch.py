@@ -12,7 +12,13 @@ from tests.deterministic.loop import PROCESS
 from tests.deterministic.scenario import Behavior, Scenario
 from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
 from tests.deterministic.test_returning_publication import get_publication_s
-from tests.deterministic.test_wrong_sums import create_world, list_named_nodes
+from tests.deterministic.test_wrong_sums import (
+    ROUND_COUNT,
+    create_scenario,
+    create_world,
+    list_named_nodes,
+    run_wrong_rounds,
+)
 from tests.deterministic.world import World
 
 REGIONS = "aabbc"
@@ -71,3 +77,12 @@ def test_only_the_wrong_node_is_named(monkeypatch, wrong_index):
     monkeypatch.setattr(SimulatedSum, "export_stripe", export_wrong_stripe)
     run_with_slow_stripes(monkeypatch, world)
     assert list_named_nodes(world) == [wrong_index]
+
+
+def test_node_whose_wrong_result_follows_the_commit_is_named():
+    world = create_world(0, REGIONS, [3])
+    world.answer_upload_s, world.nodes[3].record_delay_s = 1.0, 0.5
+    assert run_wrong_rounds(world, create_scenario(REGIONS)) == (None, ROUND_COUNT)
+    times = {event.name: event.time_s for event in reversed(world.trace)}
+    assert list_named_nodes(world) == [3]
+    assert times["state_ended"] < times["wrong_result"]
