@@ -17,6 +17,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable
 from pathlib import Path
+from statistics import fmean
 
 import uvloop
 from aiohttp import web
@@ -45,7 +46,7 @@ REGIONS = sorted(set(NODE_REGIONS))
 HOSTS = [f"{index}" for index in range(len(NODE_REGIONS))] + REGIONS  # Each has a namespace, in this order.
 UPDATE = random.Random(0).randbytes(5_600_000)
 NODE_MBIT_S, QUEUE_S, API_WORKER_COUNT, PORT = 2500, 0.05, 2, 8000
-SETUP_S = 6.0
+SETUP_S, PROBE_COUNT, PROBE_INTERVAL_S = 6.0, 60, 0.025
 
 
 def get_region(namespace_index: int) -> str:
@@ -115,7 +116,23 @@ async def serve_node(lost_nodes: list[int]) -> None:
     application.on_response_prepare.append(prepare_response)
     await (runner := web.AppRunner(application, access_log=None, handler_cancellation=True)).setup()
     await web.TCPSite(runner, port=PORT, backlog=1024).start()
-    await asyncio.Future()
+
+    async def echo_lines(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async for line in reader:
+            writer.write(line)
+
+    await (await asyncio.start_server(echo_lines, port=PORT + 1)).serve_forever()
+
+
+async def probe_last_node(start_at: float, round_trips_s: multiprocessing.Queue) -> None:
+    """Like Raft, send small messages on one connection while the sites acknowledge the log's entry."""
+    await asyncio.sleep(start_at - 2 - time.monotonic())
+    reader, writer = await asyncio.open_connection(get_node_host(HOSTS, len(NODE_REGIONS) - 1), PORT + 1)
+    for index in range(-PROBE_COUNT, PROBE_COUNT):
+        sent_at = start_at + index * PROBE_INTERVAL_S
+        asyncio.get_running_loop().call_later(sent_at - time.monotonic(), writer.write, b"%1000f\n" % sent_at)
+    samples_s = [-float(await reader.readline()) + time.monotonic() for _ in range(2 * PROBE_COUNT)]
+    round_trips_s.put([round(fmean(part), 2) for part in (samples_s[:PROBE_COUNT], samples_s[PROBE_COUNT:])])
 
 
 async def run_sites(sites: list[SiteProfile], start_at: float, is_update: bool, results: multiprocessing.Queue) -> None:
@@ -172,7 +189,8 @@ def measure_run(arguments: argparse.Namespace, seed: int, has_second_stream: boo
         for region, namespace in zip(REGIONS, namespaces[-len(REGIONS) :], strict=True):
             own_sites = [site for site in sites if site.region == region]
             start_process(namespace.descriptor, run_sites, own_sites, start_at, has_second_stream, results)
-        ends = [results.get(timeout=60) for _ in sites]
+        start_process(namespaces[3].descriptor, probe_last_node, start_at, probes := multiprocessing.Queue())
+        ends, round_trips_s = [results.get(timeout=60) for _ in sites], probes.get(timeout=60)
         for process in processes:
             process.kill()
     times_s, total_bytes = sorted(time_s for _, time_s, _ in ends), len(sites) * len(UPDATE)
@@ -186,6 +204,7 @@ def measure_run(arguments: argparse.Namespace, seed: int, has_second_stream: boo
             name: round(sorted(item for region, item, _ in ends if region == name)[len(sites) // 6], 2)
             for name in REGIONS
         },
+        "round_trips_before_and_during_s": round_trips_s,
         "second_request_counts": Counter(region for region, _, sizes in ends if sizes),
         "second_stream_fraction": round(sum(sum(sizes) for *_, sizes in ends) / total_bytes, 3),
         "sent_fraction": round(counts[0] / total_bytes, 3),

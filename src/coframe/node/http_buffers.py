@@ -50,7 +50,7 @@ async def send_chunks(
             deadline = started_at + SLOW_READER_GRACE_S + end / min_bytes_per_s if min_bytes_per_s else None
             async with asyncio.timeout_at(deadline):
                 await response.write(chunk)
-    except TimeoutError:
+    except (TimeoutError, ConnectionError):  # A site resets the connection once its other stream has the rest.
         if request.transport is not None:
             request.transport.abort()
     return response
