@@ -24,7 +24,7 @@ class SimulatedControlClient(ControlClient):
             return Exchange(world, int(host), listeners.get(int(host)), method, path, data)
 
         self._settings = SimpleNamespace(get_control_url=str, nodes=[SimpleNamespace(host="")] * len(world.nodes))
-        self._session = SimpleNamespace(request=send_request)
+        self._session = self._update_session = SimpleNamespace(request=send_request)
 
 
 def listen_for_control(world: World, routes: dict[str, Handler]) -> Listener:

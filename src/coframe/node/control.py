@@ -26,19 +26,22 @@ class ControlClient:
         self._settings = runtime.settings
         headers = {"Authorization": f"Bearer {runtime.peer_token}"}
         self._session = create_session(runtime.peer_client_ssl_context, headers, FAILURE_TIMEOUT_S)
+        self._update_session = create_session(runtime.peer_client_ssl_context, headers, FAILURE_TIMEOUT_S)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
+        await self._update_session.close()
 
     def open_reply(
-        self, node_index: int, path: str, message: Message | None = None
+        self, node_index: int, path: str, message: Message | None = None, is_update: bool = False
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        """Updates have their own connections. One that has carried only heartbeats needs TCP's slow start."""
         url = self._settings.get_control_url(node_index) + PATH_PREFIX
         endpoint = Endpoint(f"node {node_index}", url, self._settings.nodes[node_index].host)
-        return send_request(self._session, endpoint, path, message)
+        return send_request(self._update_session if is_update else self._session, endpoint, path, message)
 
     async def call(self, node_index: int, path: str, reply_type: type[T], message: Message | None = None) -> T:
         """A reply that does not decode counts as none."""

@@ -11,6 +11,7 @@ from contextlib import suppress
 from http import HTTPStatus
 from typing import NoReturn
 
+import structlog
 from aiohttp import web
 
 from coframe.concurrency.tasks import Notifier, run_until_first
@@ -38,6 +39,8 @@ DISTANT_PART_COUNT = 8  # Each part has a connection, and each doubling of them 
 PREFETCH_ROUND_TRIP_COUNT = 4
 PREFETCH_BYTES_PER_S = 100e6
 MIN_FETCH_BYTES_PER_S = 10e6  # Below this, an API worker stops waiting for its core worker.
+
+logger = structlog.get_logger()
 
 
 class PartRequest(Message, frozen=True):
@@ -117,16 +120,19 @@ class UpdatePrefetcher:
         max_size = self._view.state.head.weights.size
         round_trip_s = health.get_round_trip_s(source_index)
         parts: list[Bytes] = [b""] * (DISTANT_PART_COUNT if round_trip_s >= MIN_LONG_NODE_PATH_S else 1)
+        part_durations_s: list[float] = []
 
         async def fetch_part(part_index: int) -> None:
             request = PartRequest(round_number, part_index, len(parts))
-            async with self._control.open_reply(source_index, UPDATE_PART_PATH, request) as response:
+            async with self._control.open_reply(source_index, UPDATE_PART_PATH, request, is_update=True) as response:
                 if (size := (response.content_length or 0) * len(parts)) > max_size:
                     raise UnavailableError(f"node {source_index} sends {size} bytes, expected at most {max_size}")
                 if size:
                     duration_s = PREFETCH_ROUND_TRIP_COUNT * round_trip_s + size / PREFETCH_BYTES_PER_S
                     self._expected_at = time.monotonic() + duration_s
+                    began_at = time.monotonic()
                     parts[part_index] = await receive_buffer(response)
+                    part_durations_s.append(round(time.monotonic() - began_at, 2))
 
         started_at = time.monotonic()
         try:
@@ -134,6 +140,7 @@ class UpdatePrefetcher:
                 await run_tasks(map(fetch_part, range(len(parts))))
             if all(parts):
                 self._prefetched = await self._blobs.put_local(BlobKind.REVISION, round_number, b"".join(parts))
+                logger.info("update_prefetched", round=round_number, source=source_index, parts_s=part_durations_s)
             elif time.monotonic() - started_at < FAILURE_TIMEOUT_S:
                 raise UnavailableError(f"node {source_index} has sent an empty part of the update")
         finally:
