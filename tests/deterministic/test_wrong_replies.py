@@ -137,9 +137,9 @@ def test_recovery_ends_each_worker_that_has_served():
     """Such a worker would remember the lost slot, and refuse the site's repeated commitment as late."""
     pin_commitment, processes, survivors = SlotTransitions.pin_commitment, [], []
 
-    async def record_process(slots, signed):
+    async def record_process(*arguments):
         processes.append(PROCESS.get())
-        return await pin_commitment(slots, signed)
+        return await pin_commitment(*arguments)
 
     async def lose_slots(pool):
         await poll_until(lambda: any(event.name == "slot_answered" for event in pool.world.trace), 20)

@@ -156,8 +156,8 @@ def measure_network(network: Network, sample: ValidationSample, measures_shuffle
     else:
         targets = _map_blocks(network.encode, targets)
         current = targets[0]
-    predicted, *_, rollout = network.predict_steps(current, [sample.first_actions, *sample.later_actions])
-    estimates = [current, predicted, rollout]
+    steps = network.predict_steps(current, [sample.first_actions, *sample.later_actions])
+    estimates = [current, steps[0], steps[-1][: len(sample.final_frames)]]  # A site's sample can have one step.
     if measures_shuffled:  # The transitions are independent draws, so a neighbor's action is a random one.
         estimates.append(network.predict(current, np.roll(sample.first_actions, 1, axis=0)))
     if network.model.has_decoder:
