@@ -1,6 +1,6 @@
 # The last pass over a delta's cost in one data centre
 
-This continues [the core worker's cost](core-worker-cost.md). **The aim, to beat release 0.4.0 on every row, was missed.** The changes below are smaller than the noise of a whole round, and the gap for `full` did not shrink.
+This continues [the core worker's cost](core-worker-cost.md), and [the GIL of a checking node](checking-node-gil.md) continues it. **The aim, to beat release 0.4.0 on every row, was missed.** The changes below are smaller than the noise of a whole round, and the gap for `full` did not shrink.
 
 ## Result
 

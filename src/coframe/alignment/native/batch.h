@@ -1,5 +1,5 @@
 /* Runs a list of calls with one release of the GIL. Beside other threads, each release ends in a wait for the GIL, and
- * each call that keeps it delays them all (journal/data-centre-cost.md). Needs Python.h. */
+ * each call that keeps it delays them all (journal/checking-node-gil.md). Needs Python.h. */
 #pragma once
 
 #include "dispatch.h"
