@@ -28,6 +28,8 @@ Two regions must check each delta, so no other node could relieve it. Region a r
 While fewer than a majority is available, and for 2 s after, a node that answers heartbeats and reaches a majority now keeps its work (`Peers.get_electing_nodes`).
 Freezing the selection was the alternative, but it would also hide a real loss for the length of the election. `test_long_election_after_the_loss_costs_neither_the_import_nor_a_checking_node` fails without the change. Its gain in seconds was not measured alone.
 
+A later run of 400 sites, with region a slow, lost its import once more: the exporter alone lacked a quorum for 8 s. An import now continues from a node of a checking region that lacks only its quorum.
+
 By reading, an import also made the standby repeat work, and no longer does: it evaluated deltas into its sum while the import that covers them was arriving, and then fetched them again to subtract them. It added no other delta until the import had ended.
 
 | Not built | Why |

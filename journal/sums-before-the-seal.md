@@ -27,7 +27,7 @@ So a late refusal costs the gain and nothing else. The verdicts' checksums are c
 | `overhead_s` | 4.68, 4.96, 4.68, 4.19 | 4.79, 4.12, 4.27, 3.68 |
 
 **On 10 idle cores, `round_s` showed no gain,** in three alternated runs: 9.4 to 9.7 s without the change and 9.3 to 10.2 with it, and 9.0 to 9.5 either way without slow nodes. Our timeout ended those runs before they printed the stages or replayed.
-It was not measured alone at full size.
+With 400 sites on separate machines, every node of all six rounds had its partner's sum, and its update after 0.05 to 0.2 s. The commit followed the close by 0.27 s when healthy, and by 0.46 to 1.19 s under faults. That run had other changes too.
 
 ## Costs and limits
 

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.node.rounds import accumulator, sum_transfer
+from coframe.node.rounds.checking_regions import CheckerSelection
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.sum_transfer import MIN_NEW_DELTA_COUNT, SumTransfer
@@ -195,3 +196,36 @@ def test_wrong_sum_of_the_survivor_is_published_without_the_comparison():
     with replace_attributes(compile_edits([edit])):
         _, violation, _ = run_takeover(create_world_with_wrong_survivor(), "abc", 40)
     assert violation.kind == "promise 3"
+
+
+def test_import_continues_from_a_node_that_loses_only_its_metadata_quorum(monkeypatch):
+    """Region a turns slow, so that a majority stays available. The export of region b needs no etcd."""
+    world, counter, slow_times = World(0, 5), count(1), []
+    get_fitness, build_heartbeat = CheckerSelection._get_fitness, Peers.build_heartbeat
+    fetch_export = SumTransfer._fetch_export
+
+    def slow_region(event) -> None:
+        if event.name == "slot_decided" and next(counter) == 40:
+            slow_times.append(START_TIME_S + event.time_s)
+
+    def get_fitness_beside_slow_region(selection, index, is_working):
+        return get_fitness(selection, index, is_working and not (slow_times and index < 2))
+
+    def build_without_quorum(peers):
+        is_stalled = peers.node_index == 2 and asyncio.get_running_loop().time() > min(slow_times, default=math.inf) + 1
+        return replace(build_heartbeat(peers), is_available=False) if is_stalled else build_heartbeat(peers)
+
+    async def fetch_slowly(transfer, submissions, source_index, standby_index):
+        sources.append(source_index)
+        await asyncio.sleep(1.5)
+        return await fetch_export(transfer, submissions, source_index, standby_index)
+
+    sources = []
+    world.observers.append(slow_region)
+    monkeypatch.setattr(CheckerSelection, "_get_fitness", get_fitness_beside_slow_region)
+    monkeypatch.setattr(Peers, "build_heartbeat", build_without_quorum)
+    monkeypatch.setattr(SumTransfer, "_fetch_export", fetch_slowly)
+    _, violation, _ = run_takeover(world, "aabbc", len(BEHAVIORS) + 1)
+    assert violation is None
+    assert sources[0] == 2
+    assert "sum_not_imported" not in (times := get_first_times(world)) and "sum_imported" in times

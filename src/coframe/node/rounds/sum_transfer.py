@@ -10,7 +10,7 @@ import secrets
 from collections.abc import Callable, Mapping, Sequence, Set
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 import structlog
 from aiohttp import web
@@ -168,7 +168,19 @@ class SumTransfer:
             await run_tasks(map(receive_part, range(part_count)))
             return buffers[0]
 
-        return await run_until_first(receive_export(), self._peers.wait_for_loss(source_index))
+        return await run_until_first(receive_export(), self._wait_for_source_loss(source_index))
+
+    async def _wait_for_source_loss(self, node_index: int) -> NoReturn:
+        """An export needs no metadata quorum, so a node of a checking region that lacks only that is not lost."""
+        while True:
+            try:
+                await self._peers.wait_for_loss(node_index)
+            except UnavailableError:
+                is_checking = self._checkers.get_region(node_index) in self._checkers.regions
+                heartbeat = self._peers.get_answering_nodes().get(node_index)
+                if not is_checking or heartbeat is None or (heartbeat.is_available and not heartbeat.is_stalled):
+                    raise
+            await self._peers.wait_for_change()
 
     async def poll_checksums(self, is_near_close: Callable[[], bool]) -> None:
         while True:
