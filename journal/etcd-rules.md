@@ -8,7 +8,7 @@ requests, and read silence as evidence against whoever ran it. Healthy nodes the
 Each supervisor probes every other supervisor and Raft port once a second, and five times a second while its own reads are overdue. Its status has the results, so every rule sees both ends of a link.
 
 - A link is **timely** for as long as both probes have been answered within 0.5 s and three round trips.
-- A **stall** is the time without a read, under one leader. A new leader with a timely link resets it. While the leader's link is late, a slow read does not end it.
+- A **stall** is the time without a read, under one leader. A new leader with a timely link resets it. While the node's own link to the leader is late, a slow read does not end it.
 - A **route** is the sequence of relays to a supervisor. It is a path vector, so a lost node has none, and costs no relayed request.
 
 Silence is no longer evidence for any action against a majority. Only exclusion rests on it, and asks the others first.
@@ -19,8 +19,8 @@ Silence is no longer evidence for any action against a majority. Only exclusion 
 |---|---|---|---|
 | Pause the leader | The leader | A majority is silent or has no quorum | **Deleted** |
 | Transfer on a stall | The leader | A majority of heartbeats says "stalled" | **Deleted** |
-| Force an election | A follower | A majority of the voters, timely for 3 s, each stalled under one leader: for two election timeouts if its link is late, and otherwise for 2 s and four round trips, once in 30 s | Replaces both |
-| Transfer for links | The leader | A timely node with a quorum has more timely links. One of them has been timely for 30 s, and ends at a node that has had no quorum for 3 s. | New |
+| Force an election | A follower | A majority of the voters, timely for 3 s and not excluded as slow, each stalled under one leader: for two election timeouts if its link is late, and otherwise for 2 s and four round trips, once in 30 s | Replaces both |
+| Transfer for links | The leader | A timely node that has a quorum and is not excluded has more timely links. One of them has been timely for 30 s, and ends at a node that is cut off from the leader and has had no quorum for 3 s. | New |
 | Transfer while slow | The leader | The failure detector excludes it. The successor has a timely majority, and as many timely links. | Narrowed |
 | Transfer while remote | The leader | A lower write latency at two checks, and as many timely links, also over 30 s | Narrowed |
 | Reset an append stream | A follower | 64 KB in 1 s without a commit, or from a former leader | [New](bugs/restored-link-leaves-region-unavailable.md) |
@@ -41,7 +41,7 @@ for each poll, so the founder's two polls prove what they did.
 | Restart the followers, so that they forget the leader | Not built. It would start members from their own disks, and the heartbeats would win the race. |
 | **Send the own member `MsgTimeoutNow` on its Raft port** | Chosen. That is what a transfer sends, so voters answer although they hear a leader. It needs only the healthy links, and to Raft it is an early timeout. |
 
-The cost is a dependence on etcd's peer protocol and on `/debug/vars`. We read the handlers of 3.4.23, and `test_faulty_links.py` fails if a version differs. In 3.4 that message skips the check for
+The cost is a dependence on etcd's peer protocol and on `/debug/vars`. It ran with 3.4.16 and 3.4.23; of 3.5 we only read the source. `test_faulty_links.py` fails if a version differs. In 3.4 that message skips the check for
 unapplied changes of the members, so the supervisor makes it.
 
 The first version failed, and the members' terms and votes, polled every 80 ms, showed why. Regions a, a, b, b and c; both links of the leader's region carry 4 Mbit/s and 64 bulk flows; 50 writes a second.
@@ -53,7 +53,12 @@ The first version failed, and the members' terms and votes, polled every 80 ms, 
 | A member that has refused its vote campaigns next | 2.7, 7.1, 5.2 and 2.2 s | A refusal proves a longer log. But node 4 stayed out: on a link of 250 ms, the same queue still counted as timely. |
 | The leader is also late if most timely peers find it so | 3.2, 2.6 and 3.7 s | In the last, the new leader was still excluded from the previous trial, and transferred into the congested region. So a link now counts after 3 s and not 1 s, and no served majority is left across a late link. |
 
+Real uploads then showed what the idle pool had not: **a capped region deposed a healthy leader five times in 22 s.** A link with a low rate and a short queue passes probes in time, so its two lagging nodes
+needed one more. The distant node supplied it, since most of its peers found the leader late and its reads took over 0.75 s. Now only a node's own late link makes a slow read a stall, and the core worker
+tells its supervisor when the failure detector, which measures rates, has excluded the node.
+
 Two wrong guesses concerned the transfer for links. With 5 s of timeliness, the leadership went back and forth: a leader's duplicate appends congest its own link, so the other always looks better.
+30 s did not end that either, so the rule now needs a cut link, and leaves a slow one to the failure detector.
 And a proxy before a stopped member closes the connection where the kernel would refuse it. That first counted as a cut link, and cost a failed founding of 20 s.
 
 ## All patterns

@@ -2,6 +2,8 @@
 
 ## The leader that paused itself
 
+Since 0.6.0 no leader pauses; see [the rules on top of Raft](etcd-rules.md).
+
 A leader behind a congested link keeps its followers through Raft heartbeats, while nobody can read through it. So its supervisor paused it when a majority of the supervisors was silent or had no quorum.
 After the loss of two nodes, one more slow probe made that majority. The two other voters could elect nobody, and the pool had no quorum until the pause ended.
 

@@ -25,7 +25,7 @@ A majority founds without the absent nodes if every quorum of the last voters in
 A voter is removed only when no margin is left. A member whose port refuses connections never resumes, so removing it costs nothing and happens within a second.
 A silent one may be paused, and resumes faster than it rejoins, so it gets 20 s. An orderly stop of a second node removes it at once.
 
-**Remaining outage.** If the second node crashes before the removal, or all nodes restart, the pool still waits for the absent node or `--trust-disk`. No rule can be safe there.
+**Remaining outage.** If the second node crashes before the removal, or all nodes restart, the pool still waits for the absent node or `--trust-disk`. No rule can be safe there. Nor [for a node that returns without its vote](etcd-rules.md#exceptions) after the second failure.
 
 ## Measurements
 

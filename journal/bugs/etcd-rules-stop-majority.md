@@ -1,17 +1,18 @@
-# Our rules on top of Raft stop a healthy majority (open)
+# Our rules on top of Raft stopped a healthy majority
 
-**IDs:** partial-faults 1 and 3, records 1, core 5, follow-up 2 and 5, and known 54 of 0.5.0. **Found by:** models testing partial faults, the core and the clients' record.
+**IDs:** partial-faults 1, records 1, core 5, follow-up 2 and 5 of 0.5.0. **Found by:** models testing partial faults, the core and the clients' record.
 
-Each node pauses leaders, removes voters and founds clusters on its own view of the links.
+Each node paused leaders, removed voters and founded clusters on its own view of the links. [The rules](../etcd-rules.md) were redesigned together.
 
-| How it shows | Cause |
-|---|---|
-| With one congested region, the healthy leaders pause in turn, and the majority has no quorum for up to 45 s. | `step_down.py` counts a silent node as blocked by the leader, so one more failed probe makes a majority. |
-| A link is cut for 20 s, and the leader's region is then lost: the pool waits for that region. | The leader removed the voter that it alone could not reach. |
-| One node's etcd hangs, or its Raft port is closed. A second node's restart then stops the pool. | `find_reason_to_stop` counts a running member that has no vote. |
-| After a restart of all nodes, one cut link keeps the pool down. | Both ends wait for each other, and the node that reaches both defers to a lower index. |
-| After a capped link is restored, its region stays unavailable for up to 228 s. | Probably duplicate appends that queue in etcd's leader. |
+| How it showed | Cause | Fix |
+|---|---|---|
+| With one congested region, the healthy leaders paused in turn, and the majority had no quorum for up to 45 s. | A silent node counted as blocked by the leader, so one more failed probe made a majority. | No leader pauses. A stalled majority with timely links forces its own election. |
+| A link was cut for 20 s, and the leader's region was then lost: the pool waited for that region. | The leader removed the voter that it alone could not reach. | The leadership moves to a node that reaches both, and a voter stays while any node reaches it. |
+| One node's etcd hung, or its Raft port was closed. A second node's restart then stopped the pool. | A running member counted toward a quorum, although it had no vote or no link. | Only voters with a working link count. |
+| After a restart of all nodes, one cut link kept the pool down. | Both ends waited for each other's status. | The supervisors relay it, and the founders are a majority that one of them reaches. |
 
-Nothing is lost in these states. No fix has been tried: the rules have to be checked together, over all patterns of links.
+**Tests.** `tests/node/test_link_patterns.py`, and on real processes `tests/node/cluster/test_faulty_links.py`. The copy `benchmarks/cases/etcd/cut_link_then_crash.py` no longer requires that the leadership stays.
 
-**Tests.** The first four have expected failures in `tests/node/test_partial_faults.py`. The last needs etcd on a shaped link, and shows only as a delay.
+**Open.** Its variant `--pause`, in which the excluded node returns only after the second loss, [cannot be recovered safely](../etcd-rules.md#exceptions). It keeps an expected failure.
+
+**Cost.** An idle supervisor sends two small requests a second to each other node. With one cut link the leader may be the remote node, so writes are slower. A founding across a cut link waits 3 s for the probes.

@@ -172,10 +172,9 @@ def test_transfers_end_and_keep_a_majority_served(networks):
                     assert timely_counts[candidate] >= timely_counts[leader], (network, leader)
 
 
-@pytest.mark.parametrize("state", [CUT, SLOW])
 @pytest.mark.parametrize("regions", ["abc", "aabbc"])
-def test_the_leadership_moves_to_the_region_that_reaches_both_others(regions, state):
-    for network in list_networks(regions, (HEALTHY, state)):
+def test_the_leadership_moves_to_the_region_that_reaches_both_others(regions):
+    for network in list_networks(regions, (HEALTHY, CUT)):
         complete = [index for index in network.nodes if len(network.list_raft_peers(index)) == len(regions)]
         for leader in set(network.list_possible_leaders()) - set(complete) if complete else ():
             statuses = network.list_direct_replies(leader, network.build_running_statuses(leader))
@@ -291,9 +290,9 @@ def test_the_leadership_does_not_follow_a_flapping_link(timely_ms):
     assert select_successor(2, statuses, [0], is_slow=False) is None
 
 
-def test_the_leadership_does_not_follow_the_congestion_that_it_causes():
-    """Node 0 leads and saturates its link to node 1. Node 2 did the same until 9 s ago."""
-    statuses = Network(3, {(0, 1): SLOW}).build_running_statuses(0)
+def test_the_leadership_moves_only_from_a_cut_link_to_a_stable_one():
+    assert select_connecting_leader(0, Network(3, {(0, 1): SLOW}).build_running_statuses(0)) is None
+    statuses = Network(3, {(0, 1): CUT}).build_running_statuses(0)
     first_link, *_ = statuses[2].links
     statuses[2] = replace(statuses[2], links=(first_link, Link((), "open", 9000, lacks_quorum=True), OWN_LINK))
     assert select_connecting_leader(0, statuses) is None

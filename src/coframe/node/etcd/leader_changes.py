@@ -50,7 +50,7 @@ class LeaderChanger:
         if request.is_slow:
             state.excluded_until = time.monotonic() + FAILOVER_S
         index = select_successor(state.settings.node_index, state.list_statuses(), request.candidates, request.is_slow)
-        if index is not None:
+        if index is not None and state.reads.leader_index == state.settings.node_index:
             await self._transfer_leadership(index, "slow" if request.is_slow else "remote")
 
     async def _transfer_leadership(self, target_index: int, cause: str) -> None:
@@ -108,16 +108,13 @@ class LeaderChanger:
             # In this order, ``status`` shows any leader that has been elected since ``raft_state``.
             raft_state = await self._gateway.fetch_raft_state()
             await state.record_leader(self._gateway, status := await self._gateway.fetch_member_status())
-            has_longer_log = "leader" not in status and (raft_state["raftState"], raft_state["vote"]) == (
-                "StateFollower",
-                "0",
-            )
+            has_refused = raft_state["raftState"] == "StateFollower" and raft_state["vote"] == "0"
+            has_longer_log = has_refused and "leader" not in status
             urls = () if state.member.voters is UNSET else state.member.voters.urls
             voters = [index for index, node in enumerate(state.node_set.nodes) if node.etcd_peer_url in urls]
             timeout_s = self._compute_stall_timeout_s(status, has_longer_log)
-            if not (
-                candidates := list_election_candidates(settings.node_index, state.list_statuses(), voters, timeout_s)
-            ):
+            candidates = list_election_candidates(settings.node_index, state.list_statuses(), voters, timeout_s)
+            if not candidates:
                 term = None
                 continue
             if term != raft_state["term"]:

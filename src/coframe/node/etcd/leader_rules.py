@@ -7,7 +7,7 @@ Raft keeps a leader for as long as its heartbeats arrive, however late, and whic
 from collections.abc import Collection, Sequence
 
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
-from coframe.node.etcd.guard import MemberStatus, Statuses
+from coframe.node.etcd.guard import MemberStatus, Statuses, has_link
 
 # A link counts once it has been timely for this long. A successor's need longer than the leader's, because the nodes
 # notice the return of a link at different times.
@@ -67,15 +67,16 @@ def compute_campaign_delay(rank: int, is_term_new: bool, has_longer_log: bool, i
 
 
 def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | None:
-    """Return a node that has more timely links than the leader, one of them to a node that the leader cannot serve.
+    """Return a node that has more timely links than the leader, one of them to a node that is cut off from it.
 
-    That link must be stable. Otherwise the leadership would follow the congestion that its own appends cause.
+    A late link is no reason: a leader's own appends congest its link, so every other node's would look better.
     """
     served, successors = list_timely_nodes(statuses[leader_index], LEADER_LINK_AGE_S), []
     for index in sorted(served):
         if (status := statuses[index]) and status.has_quorum and not status.is_excluded:
             timely = list_timely_nodes(status, SUCCESSOR_LINK_AGE_S)
-            gained = list_timely_nodes(status, STABLE_LINK_AGE_S) - served
+            stable = list_timely_nodes(status, STABLE_LINK_AGE_S)
+            gained = [other for other in stable if not has_link(statuses, leader_index, other)]
             if len(timely) > len(served) and any(status.links[other].lacks_quorum for other in gained):
                 successors.append((-len(timely), index))
     return min(successors)[1] if successors else None

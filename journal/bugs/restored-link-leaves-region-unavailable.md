@@ -1,0 +1,24 @@
+# After a capped link was restored, its region stayed unavailable
+
+**IDs:** partial-faults 3 and separate-machines 3 of 0.5.0. **Found by:** a model testing partial faults.
+
+**How it showed.** A region lagged, had 1 Mbit/s for 30 s, and then 50 Mbit/s. It served no read for 45 to 228 s, and received up to 1.2 GB, although the database had 4 MB.
+
+**Cause.** After an election or a broken stream, the leader probes for the end of a member's log with an append of up to 1 MB. It repeats that for every heartbeat response until the first is acknowledged.
+Heartbeats have their own connection, so the copies queue in the leader, 4,096 at most, and every later entry waits behind them. The leader's progress and the member's byte counts confirmed this.
+
+**Fix.** The leader drops that queue when the member's stream is replaced. So a supervisor whose member receives 64 KB in a second without a commit opens that stream in the member's name, and resets it. The member connects again.
+
+| Option | Outcome |
+|---|---|
+| Restart the member from its own log | Not built. It would trust a disk in one more case. |
+| Rejoin | Not built. It takes 13 to 22 s for two nodes, and a vote meanwhile. |
+| A longer heartbeat interval | Not built. etcd allows half as many heartbeats at most, and then has only five election timers to draw from. |
+| Replace the stream, and close it in order | 22.4 s and 118 MB. Python's TLS keeps reading until the peer closes too, so the leader went on sending to the supervisor. |
+| **Replace the stream, and reset it** | Chosen; see below. |
+
+RESULTS
+
+**Tests.** `tests/node/test_append_queue.py`, and `test_faulty_links.py::test_a_lagging_member_does_not_wait_for_the_leaders_queue_of_duplicates`, which counts bytes.
+
+**Cost.** For 5 s after each failed probe, the supervisor reads etcd's metrics twice a second. A needless reset costs a connection and one more probe of the log.
