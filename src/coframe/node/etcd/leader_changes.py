@@ -90,10 +90,10 @@ class LeaderChanger:
         if not state.member.has_quorum:
             self._stalled_at = now
         timeout_s = 2 * self._election_timeout_s  # Raft's own election comes first.
-        if state.has_late_leader:
-            return timeout_s / 2 if has_longer_log else timeout_s
         if "leader" not in status:
-            return math.inf
+            return timeout_s / 2 if has_longer_log and state.has_late_leader else math.inf
+        if state.has_late_leader:
+            return timeout_s
         # A saturated pool looks the same, and there a second election gains as little as the first.
         timeout_s = get_read_timeout_s(state.round_trip_s, max(FAILURE_TIMEOUT_S, timeout_s))
         return timeout_s if status["raftTerm"] == self._stalled_term else timeout_s + SLOW_NODE_EXPIRY_S
@@ -102,9 +102,9 @@ class LeaderChanger:
         """The nodes behind a slow link have the longest logs, and could win again. A campaign resets their timers."""
         state, settings = self._state, self._state.settings
         url = format_url(settings.local_host, settings.address.etcd_peer_port)
-        term, started_at, is_term_new, attempt_count, candidates = None, 0.0, False, 0, list[int]()
+        term, started_at = None, 0.0
         while state.is_read_overdue:
-            await asyncio.sleep(POLL_INTERVAL_S if candidates else TICK_S)
+            await asyncio.sleep(POLL_INTERVAL_S if term is not None else TICK_S)
             # In this order, ``status`` shows any leader that has been elected since ``raft_state``.
             raft_state = await self._gateway.fetch_raft_state()
             await state.record_leader(self._gateway, status := await self._gateway.fetch_member_status())
@@ -118,14 +118,13 @@ class LeaderChanger:
                 term = None
                 continue
             if term != raft_state["term"]:
-                term, started_at, is_term_new = raft_state["term"], time.monotonic(), "leader" not in status
+                term, started_at = raft_state["term"], time.monotonic()
             rank, is_bare_majority = candidates.index(settings.node_index), len(candidates) <= len(voters) // 2 + 1
-            delay = compute_campaign_delay(rank, is_term_new, has_longer_log, is_bare_majority)
-            delay += 2 ** (attempt_count // 2) - 1  # An election on slow disks must be able to finish.
+            delay = compute_campaign_delay(rank, has_longer_log, is_bare_majority)
             # As for its own elections, Raft must have applied every committed change of the members.
             is_current = raft_state["applied"] >= raft_state["commit"]
             if is_current and time.monotonic() >= started_at + delay * self._election_timeout_s:
                 endpoint = Endpoint("this node's etcd", url, settings.address.host)
                 await force_election(state.session, endpoint, status, raft_state["term"])
                 log.warning("etcd_election_forced", leader=state.reads.leader_index, term=term)
-                started_at, attempt_count = time.monotonic() + FAILURE_TIMEOUT_S, attempt_count + 1
+                started_at = time.monotonic() + FAILURE_TIMEOUT_S

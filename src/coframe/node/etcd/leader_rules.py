@@ -55,7 +55,7 @@ def list_election_candidates(
     return sorted(stalled - {own.stall.leader_index}) if is_majority else []
 
 
-def compute_campaign_delay(rank: int, is_term_new: bool, has_longer_log: bool, is_bare_majority: bool) -> float:
+def compute_campaign_delay(rank: int, has_longer_log: bool, is_bare_majority: bool) -> float:
     """Return the election timeouts that the candidate ``rank`` waits in a term. Two at once would split the vote.
 
     Only the longest log wins, and etcd does not say which that is. But a member that has refused its vote has a longer
@@ -63,7 +63,7 @@ def compute_campaign_delay(rank: int, is_term_new: bool, has_longer_log: bool, i
     """
     if has_longer_log:
         return VOTE_DURATION * (0.4 * rank + (not is_bare_majority))
-    return VOTE_DURATION * (rank + 2 * is_term_new)
+    return VOTE_DURATION * rank
 
 
 def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | None:
