@@ -309,6 +309,8 @@ def test_an_excluded_region_neither_campaigns_nor_gets_the_leadership():
     """A link with a low rate and a short queue passes every probe in time."""
     statuses = Network(5, {(near, far): SLOW for near in (2, 3) for far in (0, 1, 4)}).build_running_statuses(3)
     statuses[:2] = (replace(status, is_excluded=True) for status in statuses[:2])
+    assert list_election_candidates(0, statuses, range(5), STALL_TIMEOUT_S)  # No node has seen the leader serve.
+    statuses[4] = replace(statuses[4], links=tuple(replace(link, lacks_quorum=False) for link in statuses[4].links))
     assert not any(list_election_candidates(index, statuses, range(5), STALL_TIMEOUT_S) for index in range(5))
     statuses = Network(3, {(0, 1): CUT}).build_running_statuses(0)
     assert select_connecting_leader(0, [*statuses[:2], replace(statuses[2], is_excluded=True)]) is None

@@ -90,10 +90,10 @@ class LeaderChanger:
         if not state.member.has_quorum:
             self._stalled_at = now
         timeout_s = 2 * self._election_timeout_s  # Raft's own election comes first.
-        if "leader" not in status:
-            return timeout_s / 2 if has_longer_log and state.has_late_leader else math.inf
         if state.has_late_leader:
-            return timeout_s
+            return timeout_s / 2 if has_longer_log else timeout_s
+        if "leader" not in status:
+            return math.inf
         # A saturated pool looks the same, and there a second election gains as little as the first.
         timeout_s = get_read_timeout_s(state.round_trip_s, max(FAILURE_TIMEOUT_S, timeout_s))
         return timeout_s if status["raftTerm"] == self._stalled_term else timeout_s + SLOW_NODE_EXPIRY_S
@@ -120,7 +120,7 @@ class LeaderChanger:
             if term != raft_state["term"]:
                 term, started_at = raft_state["term"], time.monotonic()
             rank, is_bare_majority = candidates.index(settings.node_index), len(candidates) <= len(voters) // 2 + 1
-            delay = compute_campaign_delay(rank, has_longer_log, is_bare_majority)
+            delay = compute_campaign_delay(rank, "leader" in status, has_longer_log, is_bare_majority)
             # As for its own elections, Raft must have applied every committed change of the members.
             is_current = raft_state["applied"] >= raft_state["commit"]
             if is_current and time.monotonic() >= started_at + delay * self._election_timeout_s:

@@ -16,6 +16,7 @@ LEADER_LINK_AGE_S = FAILURE_TIMEOUT_S
 SUCCESSOR_LINK_AGE_S = FAILOVER_S
 STABLE_LINK_AGE_S = SLOW_NODE_EXPIRY_S
 VOTE_DURATION = 0.6  # In election timeouts, each of which is at least three round trips.
+RAFT_ELECTION_DURATION = 2 + VOTE_DURATION  # Its longest timer, and the vote.
 
 
 def list_timely_nodes(status: MemberStatus | None, min_age_s: float) -> set[int]:
@@ -37,25 +38,33 @@ def list_election_candidates(
     """Return the voters with a timely link to this node that have stalled for ``timeout_s`` under its last leader.
 
     The list is empty unless they are a majority that includes this node. That leader is never in it. A node does not
-    count if it is itself slow, or if its link to the leader is timely and its reads are only slow.
+    count if it is excluded while the leader serves, or if its link to the leader is timely and its reads are only slow.
     """
     if (own := statuses[node_index]) is None or not own.stall or own.stall.leader_index == node_index:
         return []
+    timely = list_timely_nodes(own, ELECTION_LINK_AGE_S).intersection(voter_indices)
+    # Under a congested leader, the failure detector may exclude a healthy node.
+    has_serving_leader = any(
+        not link.lacks_quorum
+        for index in timely
+        if (status := statuses[index])
+        for link in status.links[own.stall.leader_index : own.stall.leader_index + 1]
+    )
     stalled = {
         index
-        for index in list_timely_nodes(own, ELECTION_LINK_AGE_S).intersection(voter_indices)
+        for index in timely
         if (status := statuses[index])
         and status.stall
         and status.stall.leader_index == own.stall.leader_index
         and status.stall.duration_ms >= 1000 * timeout_s
-        and not status.is_excluded
+        and not (status.is_excluded and has_serving_leader)
         and not (status.has_quorum and own.stall.leader_index in list_timely_nodes(status, ELECTION_LINK_AGE_S))
     }
     is_majority = node_index in stalled and 2 * len(stalled) > len(voter_indices)
     return sorted(stalled - {own.stall.leader_index}) if is_majority else []
 
 
-def compute_campaign_delay(rank: int, has_longer_log: bool, is_bare_majority: bool) -> float:
+def compute_campaign_delay(rank: int, has_leader: bool, has_longer_log: bool, is_bare_majority: bool) -> float:
     """Return the election timeouts that the candidate ``rank`` waits in a term. Two at once would split the vote.
 
     Only the longest log wins, and etcd does not say which that is. But a member that has refused its vote has a longer
@@ -63,7 +72,7 @@ def compute_campaign_delay(rank: int, has_longer_log: bool, is_bare_majority: bo
     """
     if has_longer_log:
         return VOTE_DURATION * (0.4 * rank + (not is_bare_majority))
-    return VOTE_DURATION * rank
+    return VOTE_DURATION * rank + (0 if has_leader else RAFT_ELECTION_DURATION)
 
 
 def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | None:
