@@ -307,7 +307,7 @@ def test_slow_reads_over_a_timely_link_do_not_complete_a_stalled_majority():
 
 def test_an_excluded_region_neither_campaigns_nor_gets_the_leadership():
     """A link with a low rate and a short queue passes every probe in time."""
-    statuses = Network(5, {(near, far): SLOW for near in (2, 3) for far in (0, 1, 4)}).build_running_statuses(3)
+    statuses = Network(5, dict.fromkeys([*product((0, 1), (2, 3)), (2, 4), (3, 4)], SLOW)).build_running_statuses(3)
     statuses[:2] = (replace(status, is_excluded=True) for status in statuses[:2])
     assert list_election_candidates(0, statuses, range(5), STALL_TIMEOUT_S)  # No node has seen the leader serve.
     statuses[4] = replace(statuses[4], links=tuple(replace(link, lacks_quorum=False) for link in statuses[4].links))
