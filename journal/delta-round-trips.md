@@ -80,3 +80,19 @@ So the measured figure misses the goal of 10. We did not divide the excess betwe
 In this run the third region held etcd's leader, so both checking nodes were followers. A leader in a checking region would save its sites four round trips.
 
 An abort must end the round also on disks that refuse an answer's 21 kB. Its report [omits such an answer](bugs/abort-lists-absent-answer.md).
+
+## The last site's audit
+
+A straggler's audit took [13.0 s after the close](where-the-time-goes.md#what-follows-for-the-speed-work), of which 3.7 s were neither its pause nor its bytes. The counts above are those of an open round and an uninterrupted site. That audit has neither.
+
+| Waste | Change | Before, s | After, s |
+|---|---|---|---|
+| After the close, each answer first read its slot linearizably | It uses the cached or local slot, as in an open round. The conditional write still decides. | Three reads, by reading | None. Not timed. |
+| A repeated commitment attempted the pin, and then read the slot linearizably | Between regions, a saved slot in the local member answers it. | 1.58, 1.92, 0.87 | 0.27, 0.30, 0.05 |
+| A last answer on another API worker was stored, then the two inline answers, and then recorded | They are stored while it arrives. | 0.85, 0.98 | 0 |
+
+The times are from one run of each version: three `full` stragglers with 6 Mbit/s, real TCP, and region a killed, on a shared machine.
+A stale slot can only repeat an earlier challenge, whose answer is the same. A payload still needs the current slot, because it would be refused as late.
+
+The bytes are unchanged. [Their large fields](audit-version-3.md#what-each-change-gains) are masked values and hashes, and the rest is Rice-coded, so only a new format could shorten them.
+One could send the columns that every third seed opens while the second answer is recorded. By calculation that gains at most that exchange, 0.5 s.
