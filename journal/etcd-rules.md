@@ -19,7 +19,7 @@ Silence is no longer evidence for any action against a majority. Only exclusion 
 |---|---|---|---|
 | Pause the leader | The leader | A majority is silent or has no quorum | **Deleted** |
 | Transfer on a stall | The leader | A majority of heartbeats says "stalled" | **Deleted** |
-| Force an election | A follower | A majority of the voters, timely for 3 s and not excluded as slow, each stalled under one leader: for two election timeouts if its link is late, and otherwise for 2 s and four round trips, once in 30 s | Replaces both |
+| Force an election | A follower | A majority of the voters, timely for 3 s and, while the leader serves, not excluded as slow. Each has stalled under one leader: for two election timeouts if its link is late, and otherwise for 2 s and four round trips, once in 30 s | Replaces both |
 | Transfer for links | The leader | A timely node that has a quorum and is not excluded has more timely links. One of them has been timely for 30 s, and ends at a node that is cut off from the leader and has had no quorum for 3 s. | New |
 | Transfer while slow | The leader | The failure detector excludes it. The successor has a timely majority, and as many timely links. | Narrowed |
 | Transfer while remote | The leader | A lower write latency at two checks, and as many timely links, also over 30 s | Narrowed |
@@ -56,6 +56,10 @@ The first version failed, and the members' terms and votes, polled every 80 ms, 
 Real uploads then showed what the idle pool had not: **a capped region deposed a healthy leader five times in 22 s.** A link with a low rate and a short queue passes probes in time, so its two lagging nodes
 needed one more. The distant node supplied it, since most of its peers found the leader late and its reads took over 0.75 s. Now only a node's own late link makes a slow read a stall, and the core worker
 tells its supervisor when the failure detector, which measures rates, has excluded the node.
+
+Under uploads the turns also collided, for 12 s in all. We then left every term without a leader to Raft, unless the member had refused its vote. The gaps were 1.8, 7.2, 4.9, 10.9 and 2.1 s,
+and the three long ones had no forced election; then 1.9, 3.8 and 2.2 s with the same code. We did not find the cause, and closed the two gaps that could explain it: a member campaigns after Raft's longest timer,
+and an excluded node counts if nobody has seen the leader serve for 3 s.
 
 Two wrong guesses concerned the transfer for links. With 5 s of timeliness, the leadership went back and forth: a leader's duplicate appends congest its own link, so the other always looks better.
 30 s did not end that either, so the rule now needs a cut link, and leaves a slow one to the failure detector.

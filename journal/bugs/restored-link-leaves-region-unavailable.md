@@ -17,7 +17,17 @@ Heartbeats have their own connection, so the copies queue in the leader, 4,096 a
 | Replace the stream, and close it in order | 22.4 s and 118 MB. Python's TLS keeps reading until the peer closes too, so the leader went on sending to the supervisor. |
 | **Replace the stream, and reset it** | Chosen; see below. |
 
-RESULTS
+The report's script, one run each, on five cores of a machine at a load of 30 to 50:
+
+| From the restoration to a read | 0.5.0 | Now |
+|---|---|---|
+| After a cut and a cap | Over 90 s, 496 MB | 17.6 s, 54 MB |
+| After a cut only | 11.7 s, 61 MB | 14.9 s, 35 MB |
+
+**That misses the goal of 10 s.** Shorter copies of the two trials took 7.6 and 5.9 s. In the 14.9 s, the first reset came only after 10 s, and we did not find out why.
+On separate machines with 400 sites, and before the reset replaced the orderly close, a flapping region returned in 0.5 to 3 s, and a lost one in 5 and 10 s.
+
+Each reset starts another probe, so a member gains only about 1 MB in 1.5 to 3 s. A lead: the leader's supervisor sees the probe state in `/debug/vars`, and could reset the stream before any queue forms, without the slow link.
 
 **Tests.** `tests/node/test_append_queue.py`, and `test_faulty_links.py::test_a_lagging_member_does_not_wait_for_the_leaders_queue_of_duplicates`, which counts bytes.
 
