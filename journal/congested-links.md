@@ -63,3 +63,22 @@ With a region lost, each of the three remaining nodes needs a full copy. The sin
 checks it against the sender's checksum, and acknowledges it to the sender itself. That halves the bytes from c to b for blobs of 1 to 6 MiB, and costs one round trip. The direction from b to c is unchanged.
 
 A queued commitment probed its node twice a second: 296,000 probes in one run of 1,000 sites. After 2 s it now probes as a long poll does, a quarter as often.
+
+## Results on one machine
+
+`benchmarks/workloads/regions/slow-regions.toml` with seed 7, which was not used for tuning: 42 `full` sites, and a fifth of the headline's link rates, on 5 cores of a shared machine. **One run each,** both clean and replayed.
+The new code is be692a97, which also has the new rules on etcd and on the publication, so the gain is that of all three. Each cell has 45c20cce, and then the new code.
+
+| Fault | `round_s` | Ratio to the lost region | `ack_p99_s` | Failed requests |
+|---|---|---|---|---|
+| None | 30.5, 30.5 | | 1.2, 1.5 | 0%, 0% |
+| Region a is lost | 40.4, 34.5 | | 13.4, 17.1 | 4.1%, 5.2% |
+| Region a's links carry 8 Mbit/s | 67.5, 37.1 | 1.67, 1.08 | 45.7, 14.5 | 28.2%, 4.4% |
+| Region b's links carry 4 Mbit/s | 51.0, 33.8 | 1.26, 0.98 | 30.4, 18.2 | 31.6%, 10.0% |
+| The link a-b carries 20 Mbit/s | 68.1, 32.4 | 1.69, 0.94 | 33.5, 10.0 | 4.2%, 4.1% |
+| Region a is cut off for 6 s in every 15 | 49.0, 39.3 | 1.21, 1.14 | 19.1, 16.0 | 9.1%, 6.7% |
+
+- The slow links meet the goal for `round_s`, and flapping misses it. **`ack_p99_s` misses 12 s in three of the four faults,** as it does for the lost region: here it is the slowest of 42 sites, and a delta takes five times as long on a link.
+- **The lost region's `ack_p99_s` shows no gain.** Over six runs of all versions it ranged from 10.5 to 23.4 s, and its `round_s` from 34.5 to 46.4 s, so one run's ratio is uncertain by over 10%. The link from b to c still limits it.
+- With region b slow, no bypass was decided, and the exclusion took 14 s. One of its nodes had been excluded first and had no traffic, which probably hid the congestion. Such a node no longer counts; only a test in virtual time has checked that.
+- An excluded node whose heartbeats fail can still take itself for a checking node, and fetch deltas across its slow link. That delays only its own region.

@@ -30,6 +30,7 @@ class Pool:
         self.rates = dict(HEALTHY_RATES)
         self.loaded_link: str | None = None
         self.pending_bytes = PENDING_BYTES
+        self.idle_nodes: set[int] = set()
         self.silent_links: set[str] = set()
         self.views = [
             SimpleNamespace(
@@ -65,6 +66,7 @@ class Pool:
         async def report_loads() -> None:
             while True:
                 loads = self._list_loads(index, [self.loaded_link], is_shared=True)
+                loads = tuple(load for load in loads if self.idle_nodes.isdisjoint((index, load.node_index)))
                 self.nodes[index].detector.congestion.record_loads(0, loads, time.monotonic())
                 await asyncio.sleep(0.25)
 
@@ -187,6 +189,16 @@ def test_election_does_not_delay_a_bypass(run_scenario):
         await asyncio.sleep(MAX_EXCLUSION_S)
         assert pool.list_excluded_regions() == {"b"}
         assert all(node.get_health_view().excluded_nodes == {2, 3} for node in pool.nodes)
+
+    run_scenario(scenario)
+
+
+def test_excluded_node_without_traffic_does_not_hide_the_congestion(run_scenario):
+    async def scenario(pool):
+        pool.nodes[2].record_lag(2)
+        pool.loaded_link, pool.rates, pool.idle_nodes = "ab", HEALTHY_RATES | {"ab": 5e6, "bc": 5e6}, {2}
+        await asyncio.sleep(MAX_EXCLUSION_S)
+        assert all(node.get_excluded_nodes() == {2, 3} for node in pool.nodes)
 
     run_scenario(scenario)
 

@@ -23,6 +23,11 @@ Link = frozenset[str]
 """Two regions."""
 
 
+def _list_used_nodes(view: HealthView, node_indices: Collection[int]) -> list[int]:
+    """An excluded node has no traffic, and so no evidence, unless all of ``node_indices`` are excluded."""
+    return [index for index in node_indices if index not in view.excluded_nodes] or list(node_indices)
+
+
 def find_congested_regions(
     view: HealthView, loads: Iterable[LinkLoad], silent_nodes: Collection[int]
 ) -> tuple[tuple[str, int], ...]:
@@ -42,7 +47,7 @@ def find_congested_regions(
     return tuple(
         (region, sum(rates[index] for index in nodes))
         for region in regions
-        if (nodes := view.list_region_nodes(region)) and all(map(is_congested, nodes))
+        if (nodes := view.list_region_nodes(region)) and all(map(is_congested, _list_used_nodes(view, nodes)))
     )
 
 
@@ -51,7 +56,10 @@ def find_congested_links(view: HealthView, answering: Mapping[int, Heartbeat]) -
 
     The report of only one node of a region may be due to that node's own link.
     """
-    node_counts = Counter(map(view.get_region, answering))
+    node_counts = {
+        region: len(_list_used_nodes(view, answering.keys() & view.list_region_nodes(region)))
+        for region in map(view.get_region, answering)
+    }
     rates: defaultdict[tuple[str, str], list[int]] = defaultdict(list)
     for index, heartbeat in answering.items():
         for region, bytes_per_s in heartbeat.congested_regions:
@@ -60,7 +68,7 @@ def find_congested_links(view: HealthView, answering: Mapping[int, Heartbeat]) -
         frozenset((source, target)): max(sum(values), sum(rates.get((target, source), ())))
         for (source, target), values in rates.items()
         if source != target and target in node_counts
-        if len(values) == node_counts[source] or (target, source) in rates
+        if len(values) >= node_counts[source] or (target, source) in rates
     }
 
 
