@@ -32,6 +32,8 @@ A later run of 400 sites, with region a slow, lost its import once more: the exp
 
 By reading, an import also made the standby repeat work, and no longer does: it evaluated deltas into its sum while the import that covers them was arriving, and then fetched them again to subtract them. It added no other delta until the import had ended.
 
+With these changes and the round's others, and nodes on unloaded machines, one run had an `overhead_s` of 17.2 against a limit of 12.2. The commit followed the last answer by 1.4 s. It does not separate the changes from the free cores.
+
 | Not built | Why |
 |---|---|
 | The standby receives each payload in a healthy round | Half as many bytes again between regions, in every round. It saves no evaluation, which was the limit. |
