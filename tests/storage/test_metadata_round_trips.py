@@ -75,3 +75,18 @@ async def test_snapshot_reads_the_local_member_at_one_revision_of_one_cluster(cl
     assert calls == [(False, None), (True, 7), (True, 7)]
     with pytest.raises(UnavailableError, match="cluster 2, expected 1"):
         await snapshot.get("key")
+
+
+async def test_snapshot_replaces_a_compacted_revision_without_a_retry(client, monkeypatch):
+    calls, current_revisions = [], iter([7, 9])
+
+    async def record_call(_gateway, method, request, _timeout_s):
+        calls.append(revision := request.get("revision"))
+        if revision == 7:
+            gateway.check_status(method, 400, b'{"error":"etcdserver: mvcc: required revision has been compacted"}')
+        return {"header": {"cluster_id": "1", "revision": str(revision or next(current_revisions))}}
+
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", record_call)
+    snapshot = await ChecksumStore(EtcdStore(client)).open_snapshot()
+    assert (await snapshot.get_prefix("members/"), await snapshot.get("key")) == ({}, None)
+    assert calls == [None, 7, None, 9, 9]

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.batching import TransactionBatcher
-from coframe.storage.metadata.gateway import EtcdGateway, OversizedReplyError, Reply
+from coframe.storage.metadata.gateway import CompactedRevisionError, EtcdGateway, OversizedReplyError, Reply
 from coframe.storage.metadata.store import (
     KeyRange,
     MetadataStore,
@@ -101,8 +101,11 @@ class EtcdStore(MetadataStore):
         return header["cluster_id"], header["revision"]
 
     async def open_snapshot(self) -> MetadataStore:
-        header = (await self._call_range({"key": b"\0"}))["header"]
-        return _RevisionStore(self, _Snapshot(header["cluster_id"], int(header["revision"]), {}))
+        return _RevisionStore(self, await self._read_current_revision())
+
+    async def _read_current_revision(self) -> _Snapshot:
+        header = (await self._gateway.call("kv/range", {"key": b"\0"}))["header"]
+        return _Snapshot(header["cluster_id"], int(header["revision"]), {})
 
     async def _call_range(self, request: dict[str, Any]) -> Reply:
         return await self._gateway.call("kv/range", request)
@@ -221,6 +224,12 @@ class _RevisionStore(EtcdStore):
         return self
 
     async def _call_range(self, request: dict[str, Any]) -> Reply:
-        reply = await super()._call_range(request | {"serializable": True, "revision": self._snapshot.revision})
+        try:
+            reply = await super()._call_range(request | {"serializable": True, "revision": self._snapshot.revision})
+        except CompactedRevisionError:
+            if "revision" in request:  # A later page, which must not differ in its revision from the first.
+                raise
+            self._snapshot = self._snapshot._replace(revision=(await self._read_current_revision()).revision)
+            return await self._call_range(request)
         self._snapshot.check_cluster(reply)
         return reply

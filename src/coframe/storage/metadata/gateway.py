@@ -43,9 +43,14 @@ class OversizedReplyError(UnavailableError):
     """The same request would fail again."""
 
 
+class CompactedRevisionError(UnavailableError):
+    """etcd no longer has the requested revision."""
+
+
 def check_status(method: str, status: int, body: bytes) -> None:
     if status != 200:
         error_type = OversizedReplyError if b"received message larger than max" in body else UnavailableError
+        error_type = CompactedRevisionError if b"required revision has been compacted" in body else error_type
         raise error_type(f"etcd call {method} failed with status {status}: {body[:300].decode(errors='replace')}")
 
 
@@ -130,7 +135,7 @@ class EtcdGateway:
                     # Of two copies of a conditional write, the one that committed gives the outcome.
                     return max(replies, key=lambda reply: bool(reply.get("succeeded")))
                 if errors:
-                    if isinstance(failure := errors[0], OversizedReplyError):
+                    if isinstance(failure := errors[0], OversizedReplyError | CompactedRevisionError):
                         break
                     await asyncio.sleep(ERROR_BACKOFF_S)
                 elif remaining_s > interval_s:

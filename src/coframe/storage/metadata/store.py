@@ -81,7 +81,7 @@ class MetadataStore(ABC):
     async def open_snapshot(self) -> "MetadataStore":
         """Return a store for one request, whose reads cost no round trip and see every write before this call.
 
-        A replicated store answers all of them at one revision. The result needs no ``close``.
+        A replicated store answers all of them at one revision, until it compacts that. The result needs no ``close``.
         """
         return self
 
