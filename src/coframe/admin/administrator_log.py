@@ -13,6 +13,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 
 SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits only the delay of the command.
+CONCURRENT_SYNC_TIMEOUT_S = 10.0  # For a command that is already running, and whose exit would end the witness.
 
 
 def create_witness(client: PoolClient, directory: Path) -> Witness:
@@ -30,7 +31,7 @@ def create_witness(client: PoolClient, directory: Path) -> Witness:
 
 
 @asynccontextmanager
-async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[bool]:
+async def follow_log(client: PoolClient, directory: Path, is_concurrent: bool) -> AsyncIterator[bool]:
     """Act as a witness during a command, if ``client`` is an administrator's. That answers a recovery.
 
     A site's commands are no witnesses: they can run on a copy of its credentials, which lacks what it acknowledged.
@@ -58,10 +59,11 @@ async def follow_log(client: PoolClient, directory: Path) -> AsyncIterator[bool]
         finally:
             is_synchronized.set()
 
+    timeout_s = CONCURRENT_SYNC_TIMEOUT_S if is_concurrent else SYNC_TIMEOUT_S
     task = asyncio.create_task(run_witness())
     try:
         with suppress(TimeoutError):
-            await asyncio.wait_for(is_synchronized.wait(), SYNC_TIMEOUT_S)
+            await asyncio.wait_for(is_synchronized.wait(), timeout_s)
         yield has_met_recovery
     finally:
         task.cancel()

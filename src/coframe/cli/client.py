@@ -73,7 +73,7 @@ def run_with_client(
             connection.return_to_first_node()
         early_result = asyncio.ensure_future(operation(client)) if is_read_only else None
         try:
-            async with follow_log(client, directory) as has_met_recovery:
+            async with follow_log(client, directory, is_concurrent=is_read_only) as has_met_recovery:
                 if early_result is not None and not has_met_recovery:
                     try:
                         return await early_result
