@@ -4,18 +4,20 @@ This continues [the last pass over a delta's cost](data-centre-cost.md). The goa
 
 ## Result
 
-`benchmarks/rounds/release_costs.py --rows full --rounds 2`, alternating, on a seed that no change was tuned on. Round 2 of each run, with 40 local steps. Every delta was accepted. Only the first run of 17e17f1a had a replay, which matched.
+`benchmarks/rounds/release_costs.py --rows full --rounds 2`, alternating, on two seeds that no change was tuned on. Round 2 of three runs, with 40 local steps; the third ran on another machine of the same type.
+Every delta was accepted. The first and third runs of 17e17f1a had a replay, which matched. That commit also has other changes since 0.5.0.
 
-| | 17e17f1a, with the changes | 0.5.0 | 0.4.0 | Flower 1.42 |
+| | 17e17f1a | 0.5.0 | 0.4.0 | Flower 1.42 |
 |---|---|---|---|---|
-| `round_s` | 4.22, 4.21 | 4.25, 5.01 | 3.75, 3.16 | 13.3 |
-| `round_s` of round 1 | 4.33, 4.54 | 4.42, 5.98 | 4.52, 3.68 | 13.7 |
-| From the last answer to the last verdict, s | 1.47, 1.31 | 2.07, 2.04 | 0.92, 0.82 | |
-| Last answer, s | 2.13, 2.21 | 1.67, 2.26 | 1.95, 1.63 | |
-| The nodes' CPU ms a delta | 617, 637 | 548, 685 | 571, 487 | |
-| The sites' CPU ms a delta | 410, 405 | 357, 432 | 362, 305 | |
+| `round_s` | 4.22, 4.21, 4.00 | 4.25, 5.01, 4.48 | 3.75, 3.16, 3.30 | 13.3, 15.7, 14.9 |
+| `round_s` of round 1 | 4.33, 4.54, 3.69 | 4.42, 5.98, 5.00 | 4.52, 3.68, 3.56 | 13.7, 14.5, 14.8 |
+| From the last answer to the last verdict, s | 1.47, 1.31, 1.44 | 2.07, 2.04, 2.02 | 0.92, 0.82, 0.78 | |
+| Last answer, s | 2.13, 2.21, 1.85 | 1.67, 2.26, 1.88 | 1.95, 1.63, 1.78 | |
+| The nodes' CPU ms a delta | 617, 637, 596 | 548, 685, 588 | 571, 487, 519 | |
+| The sites' CPU ms a delta | 410, 405, 349 | 357, 432, 377 | 362, 305, 313 | |
 
-The machine's speed varied by a fifth between runs of one release, as the last row shows.
+By the medians, a round takes 0.94 of 0.5.0's time and **1.28 of 0.4.0's,** and is 3.5 times as fast as Flower's. The wait for the last verdict fell by 0.6 s in every run.
+The gain in `round_s` is smaller than the variation between runs of one release, which the last row shows too.
 
 ## Problem
 
@@ -73,6 +75,8 @@ Verdicts and sums kept their bits.
 
 Both rows had 4 local steps and tracing. The old code **without** tracing had 3.68 to 3.78 on the second machine, so only the comparison at the top shows the whole gain. Neither change lowers an evaluation's CPU time measurably.
 
+The earlier gates changed the timing of `test_only_the_wrong_node_is_named`. The injected wrong sum did not reach a prefetched export, so the partner's right result could end the round before a wrong one existed. The test now makes that export wrong too.
+
 ## What failed, after the changes
 
 | Idea | `round_s`, against 3.60 and 3.54 |
@@ -84,7 +88,7 @@ Both rows had 4 local steps and tracing. The old code **without** tracing had 3.
 
 ## What stands in the way
 
-- **CPU time.** Nodes and sites together use about 1,030 ms a delta, which is 3.2 s on 16 fully busy CPUs. The goal is about 2.6 s, so no scheduling alone reaches it.
+- **CPU time.** Nodes and sites together use 950 to 1,040 ms a delta, which is 3.0 to 3.3 s on 16 fully busy CPUs. The goal is about 2.5 s, so no scheduling alone reaches it.
 - **The GIL, above.** The remedy is to read blobs, or to evaluate, in further processes. Those need the base weights and the sum in shared memory. Not built.
 - **The third region as an evaluator** is safe, since a verdict needs any two regions' signatures. But the region that it relieves still signs the result, so it must fetch, decode, align and add that delta itself. That is about half of its use of the GIL. Relieving each checking node of a third of the deltas would save an estimated 17% of it, for more CPU time. Not built.
 - **The kernels.** Of the core workers' 414 CPU ms a delta, the AVX2 products take 167 for 8.5 GMAC, and the quantization with Winograd's terms 51. Additions take 22, and the interpreter 31.
