@@ -81,4 +81,11 @@ Open. The same benchmark sends small messages from node 2 to node 4 on one conne
 The queue adds at most 0.05 s there, so the rest is retransmission, and the messages that wait behind it. A write needs up to two such round trips.
 
 The downloads would have to stay below a rate that the node does not know, and [a limit that follows the loss](headline.md#what-failed-and-wrong-guesses) cost the last of them 1.3 s.
-In the run of 400 sites, 95% had the outcome 1.0 s before 95% had the update when healthy, and 1.4 s before it without region a. So finality is still not the limit.
+In the run of 400 sites, 95% had the outcome 1.0 s before 95% had the update when healthy, and 1.4 s before it without region a. So finality is not the limit at that size.
+
+**With 1,000 sites and region a lost, it is.** The pool had no quorum from 2.5 to 8.3 s after the commit began, and 95% held the revision 1.1 s after they had the update.
+Each node had about 333 downloads, and sent 3.3 to 3.9 Gbit/s into a link of 2.5. Node 4 lost up to 70% of its echoes. A run without second streams had the same send rates on nodes 2 and 3.
+Two packets of 60 kB for each download are 40 MB, and the link's queue holds 16 MB. So the number of downloads is the likely cause, and smaller packets would suffer less. We did not separate the second streams' share.
+
+A limit on each node's concurrent downloads needs no rate, but a queued site gets no byte and may time out, and a slow site must start at once. In a scaled trial, most runs gave no result,
+for a reason that we did not find. The other two had different seeds: 7.9 s and a round trip of 1.04 s without a limit, and 8.4 and 0.83 s with 96 downloads for each node. It was not built.
