@@ -6,6 +6,9 @@ from contextlib import asynccontextmanager
 import pytest
 
 from coframe.node.control import ControlClient
+from coframe.node.rounds import publisher
+from coframe.node.rounds.reducer import Reducer
+from coframe.node.rounds.result_builder import ResultBuilder
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.evaluation import SimulatedSum
 from tests.deterministic.loop import PROCESS
@@ -86,3 +89,27 @@ def test_node_whose_wrong_result_follows_the_commit_is_named():
     times = {event.name: event.time_s for event in reversed(world.trace)}
     assert list_named_nodes(world) == [3]
     assert times["state_ended"] < times["wrong_result"]
+
+
+def test_plan_with_an_unproven_lost_site_gets_no_result(monkeypatch):
+    """Only the first director's plan names the site. The report would list it in ``omitted_sites``."""
+    create_plan, compute_update, combined_plans = publisher.Plan, Reducer.compute_update, []
+    lost_sites = [("site0",)]
+
+    async def record_plan(reducer, sealed, plan):
+        result = await compute_update(reducer, sealed, plan)
+        combined_plans.append(plan)
+        return result
+
+    async def ignore_seals(_):
+        """A node's own plan would take the exports first."""
+        await asyncio.Future()
+
+    monkeypatch.setattr(
+        publisher, "Plan", lambda *fields: create_plan(*fields[:3], lost_sites.pop() if lost_sites else ())
+    )
+    monkeypatch.setattr(Reducer, "compute_update", record_plan)
+    monkeypatch.setattr(ResultBuilder, "run", ignore_seals)
+    run_with_slow_stripes(monkeypatch, World(0, len(REGIONS)))
+    assert not lost_sites
+    assert {plan.lost_sites for plan in combined_plans} == {()}

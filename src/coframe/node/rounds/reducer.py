@@ -163,6 +163,7 @@ class Reducer:
         self, sealed: SealedRound, plan: Plan, exports: Sequence[Bytes]
     ) -> tuple[bytes, list[int]]:
         """``exports`` are the sums of the plan's other nodes. The round has no fills."""
+        await self._verify_lost_sites(sealed, plan)
         context, accepted, times = sealed.active.accumulator.context, sealed.accepted, StageTimes()
         (stripe,), error_sum = context.split_stripes(1), _create_error_sum(sealed.active)
         capped = context.list_capped_deltas(accepted)
@@ -175,6 +176,11 @@ class Reducer:
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=0, **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return bytes(update), [checksum]
+
+    async def _verify_lost_sites(self, sealed: SealedRound, plan: Plan) -> None:
+        fills = sealed.active.fills
+        if plan.lost_sites and not set(plan.lost_sites) <= set(await fills.find_lost_sites(sealed.accepted)):
+            raise UnavailableError(f"node {self._node_index} has no proof that an omitted reference delta is lost")
 
     def _compare_encodings(self, plan: Plan, stripes: Sequence[UpdateStripe]) -> None:
         """Raise if two nodes encoded a stripe differently. Report a node that alone differs from two others."""
@@ -291,8 +297,7 @@ class Reducer:
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
         active, accepted = sealed.active, sealed.accepted
         context, is_one_region = active.accumulator.context, self._checkers.region_count == 1
-        if plan.lost_sites and not set(plan.lost_sites) <= set(await active.fills.find_lost_sites(accepted)):
-            raise UnavailableError(f"node {self._node_index} has no proof that an omitted reference delta is lost")
+        await self._verify_lost_sites(sealed, plan)
         preceding_index = plan.node_indices[plan.node_indices.index(self._node_index) - 1]
         owner_indices = sorted({self._node_index, preceding_index}) if is_one_region else [self._node_index]
         error_sum = _create_error_sum(active)
