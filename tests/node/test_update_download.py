@@ -51,6 +51,33 @@ async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
             assert 0 < len(await reader.read()) < blob.size
 
 
+@pytest.mark.parametrize("written_chunk_count", [0, 1])
+async def test_reply_to_a_closed_connection_logs_no_error(caplog, written_chunk_count):
+    is_handled = asyncio.Event()
+
+    async def handle_download(request):
+        def generate_chunks():
+            yield b"a"
+            request.transport.abort()
+            yield b"b"
+
+        if not written_chunk_count:
+            request.transport.abort()
+        try:
+            return await http_buffers.send_chunks(request, generate_chunks(), 2, None, 200, None)
+        finally:
+            is_handled.set()
+
+    application = web.Application()
+    application.router.add_get("/", handle_download)
+    async with TestServer(application) as server:
+        _, writer = await asyncio.open_connection(server.host, server.port)
+        with closing(writer):
+            writer.write(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+            await is_handled.wait()
+    assert [record.getMessage() for record in caplog.records if record.levelname == "ERROR"] == []
+
+
 @pytest.mark.parametrize("is_core_worker_running", [True, False])
 async def test_api_workers_of_a_node_that_checks_nothing_share_one_fetch(is_core_worker_running):
     view = HealthView(2, (NodeState.HEALTHY,) * 3, (*"abc",), ((0, 70, 150),), checking_nodes=(0, 1))

@@ -42,9 +42,9 @@ async def send_chunks(
     """A reader below ``min_bytes_per_s`` is disconnected, which releases the transport's references to ``chunks``."""
     response = web.StreamResponse(status=status, headers=headers)
     response.content_length = size
-    await response.prepare(request)
     started_at = asyncio.get_running_loop().time()
     try:
+        await response.prepare(request)
         for count, chunk in enumerate(chunks, 1):
             end = count * WRITE_SIZE
             deadline = started_at + SLOW_READER_GRACE_S + end / min_bytes_per_s if min_bytes_per_s else None
