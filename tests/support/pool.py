@@ -80,7 +80,7 @@ class PoolFixture(AsyncExitStack):
         self.administrator = PoolClient(self.credentials, ClientOptions(retry_timeout_s=retry_timeout_s))
         self.push_async_callback(self.administrator.close)
         self.sites: dict[str, SiteClient] = {}
-        self._starts_witness = starts_witness
+        self._starts_witness, self._is_witness_stopped = starts_witness, False
         self._member_clients: list[PoolClient] = []
 
     @cached_property
@@ -123,7 +123,7 @@ class PoolFixture(AsyncExitStack):
     async def _put_members(self, members: Sequence[Member]) -> None:
         """No first witnesses are appointed until an administrator has stored the enrollment."""
         await self.administrator.put_members(members)
-        if not self._starts_witness:
+        if not self._starts_witness or self._is_witness_stopped:
             async with Witness(self.administrator) as witness:
                 await witness.fetch_current_log()
 
@@ -153,6 +153,7 @@ class PoolFixture(AsyncExitStack):
 
     def disconnect_witnesses(self) -> None:
         """A site is a witness from its enrollment on, also while it takes part in no round."""
+        self._is_witness_stopped = True
         for witness in (self.witness, *(site.witness for site in self.sites.values())):
             witness.stop()
 
