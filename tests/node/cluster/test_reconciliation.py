@@ -69,6 +69,22 @@ async def test_site_that_joined_after_the_backup_is_awaited(pool):
         await pool.wait_for_recovery()
 
 
+async def test_reconcile_after_a_restart_needs_no_lock_on_the_root_key(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await pool.wait_for_finality()
+    pool.disconnect_witnesses()
+    lock_path = pool.directory / "admin/.coframe-root-key.json.lock"
+    lock_path.unlink(missing_ok=True)
+    lock_path.symlink_to(lock_path)  # Like a read-only mount, a loop also refuses the superuser.
+    async with LocalCluster(pool.directory):
+        await pool.wait_for_recovery(["a"])
+        with pytest.raises(CoframeError, match="1 more of these sites: a"):
+            await run_command(pool.directory, "reconcile", "--wait-s", 0)
+        pool.connect_witnesses(["a"])
+        assert "The pool is serving" in await run_command(pool.directory, "reconcile")
+
+
 @pytest.mark.parametrize("is_reinstated", [True, False])
 async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool, is_reinstated):
     async with LocalCluster(pool.directory):

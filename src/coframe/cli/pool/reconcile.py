@@ -102,7 +102,7 @@ def reconcile_pool(
 async def _send_newest_chain(client: PoolClient, root_key_path: Path) -> None:
     """Nodes from old disks can neither verify a later log nor tell that their keys are revoked without that chain."""
     if (await fetch_key_status(client)).chain is not None:
-        with suppress(CoframeError):  # Most recoveries need no root key. One that does reports the error later.
+        with suppress(CoframeError, OSError):  # Most recoveries need no root key. One that does fails later.
             async with open_root_session(client, root_key_path):
                 pass
 
