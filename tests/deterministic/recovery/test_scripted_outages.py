@@ -453,6 +453,25 @@ class Script(RecoverySchedule):
         await self._require_wait_for_administrator(self._sites[:2])
         await self._run_final_round()
 
+    async def roll_back_before_a_discontinuity_that_no_command_stored(self) -> None:
+        await self.publish_revisions()
+        snapshot, client = take_snapshot(self._pool), create_client(self._pool, "admin")
+        for site in self._sites:
+            site.stop()
+        (await self._start_command(self._enroll)).stop()  # Otherwise the discontinuity makes its revision final.
+        while not self._checker.discontinuities:
+            await self._reader.start_task(self._sign_discontinuity(client, has_no_other_disks=False))
+            await asyncio.sleep(1)
+        await self._reader.start_task(self._revoke_first_sites(client))
+        self._sites[2].start()
+        await asyncio.sleep(20)
+        status = await self._reader.start_task(fetch_recovery_status(client))
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._start_command(self._wait_for_service)
+        await self.publish_revisions()
+        assert "until an administrator has stored" in describe_recovery(status)
+
     async def _revoke_first_sites(self, client: PoolClient) -> None:
         await client.request("POST", "/v1/admin/revocations", object, ["site0", "site1"])
 
@@ -666,6 +685,11 @@ def test_disks_from_before_the_first_sites_ran_start_no_second_chain():
 def test_disks_from_before_a_discontinuity_start_no_second_chain(options):
     with replace_attributes(SHORT_SILENCE):
         run_script(partial(Script.roll_back_before_a_discontinuity, **options))
+
+
+def test_discontinuity_that_no_administrator_has_stored_starts_no_second_chain():
+    with replace_attributes(SHORT_SILENCE):
+        run_script(Script.roll_back_before_a_discontinuity_that_no_command_stored)
 
 
 @pytest.mark.parametrize("outage_s", [3000, 3700])

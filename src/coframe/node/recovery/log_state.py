@@ -60,7 +60,7 @@ class LogState(Message, frozen=True):
     witness_version: Count = 0  # Increases whenever the record ``WITNESSES_KEY`` may have changed.
     rewrite_count: Count = 0  # Of the recoveries that replaced records which a running worker may have cached.
     unlogged_revision: Count | None = None  # The head that a release without a log had published.
-    # The newest entry that may enroll a site, until it is final or an administrator has stored it.
+    # The newest entry that may enroll a site or have a discontinuity, until it is final or an administrator stores it.
     unstored_index: Count | UnsetType = UNSET
     # Unix times for the rule of ``silence``.
     contact_ms: Count | UnsetType = UNSET  # When the pool last served, with W of its witnesses online.

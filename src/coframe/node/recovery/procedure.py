@@ -242,7 +242,8 @@ class Recovery:
         entry_index, head = state.tail.index + 1, round_state.head
         if mode.discontinuity is not None:
             discontinuities = (*state.tail.discontinuities, mode.discontinuity)
-            updated = replace(updated, tail=replace(state.tail, discontinuities=discontinuities))
+            tail = replace(state.tail, discontinuities=discontinuities)
+            updated = replace(updated, tail=tail, unstored_index=entry_index)
             puts[WITNESSES_KEY] = encode_message((WitnessChange(entry_index, WitnessSet()),))
         if state.tail.epoch is None:
             puts[WITNESSES_KEY] = encode_message(FIRST_WITNESSES)

@@ -167,8 +167,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
             return f"The pool is read-only. {EXPIRED_CONTACT_ADVICE}."
         if status.needs_administrator and status.state != "recovering":
             return (
-                "The new revision is withheld until an administrator has stored the sites' enrollment: run `coframe "
-                "pool reconcile` with a writable directory."
+                "The new revision is withheld until an administrator has stored the sites' enrollment and any "
+                "discontinuity: run `coframe pool reconcile` with a writable directory."
             )
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."
@@ -191,7 +191,7 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
     else:
         cause = f"No round opens, and any new revision is withheld, until the pool's log is stored by {sites}"
         loss = "replaces them as witnesses and keeps every revision"
-    remedy = "Have them start `coframe site run`"
+    remedy = f"Have {'any site among ' * status.has_pending_administrator}them start `coframe site run`"
     if status.state == "recovering" and status.awaits_all_members:
         remedy += (
             "; one that has yet to join must run `coframe site join` (0.6.0 or later), and an administrator "
@@ -199,6 +199,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
         )
     if status.is_contact_expired and (status.needs_administrator or status.has_pending_administrator):
         remedy += f". {EXPIRED_CONTACT_ADVICE}"
+    if status.has_pending_administrator:
+        remedy += ". Revoking an administrator does not end the wait"
     if status.retired_sites:
         names = "some of them" if hides_sites else format_names(status.retired_sites)
         remedy += (
