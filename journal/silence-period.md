@@ -42,6 +42,7 @@ A marker in the archive would spare the administrators' answer, but the default 
 |---|---|---|
 | All nodes are down for under 50 minutes, and R sites answer within the hour | No operator | The same |
 | For longer, or from an older snapshot | No operator | Any command of each administrator, or the root key |
+| The upgrade of a pool of 0.5.0 whose newest round opened over an hour ago, however short the stop | One administrator's `pool resume` | Each administrator, or the root key |
 | A restore of a pool with several administrators | One of them | Each, or the root key |
 | `--abandon-sites` | At once | After 65 minutes (up to 75 in a running pool), or with `--no-other-disks` |
 | A serving pool | | One write every 4 to 10 minutes |

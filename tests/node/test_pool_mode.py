@@ -300,6 +300,10 @@ def test_key_index_follows_the_adopted_members(adopted, expected):
             ["these members: a", "site join"],
         ),
         (
+            RecoveryStatus("recovering", 1, ("a",), has_pending_administrator=True, is_contact_expired=True),
+            ["any site among them", "each administrator must", "does not end the wait", "--abandon-sites"],
+        ),
+        (
             RecoveryStatus("awaiting_acknowledgments", 1, ("a",), retired_sites=("a",)),
             ["revoked", "keeps every"],
         ),

@@ -36,8 +36,8 @@ FIRST_WITNESSES = (WitnessChange(0, WitnessSet()),)
 class RecoveringError(UnavailableError):
     def __init__(self) -> None:
         super().__init__(
-            "the pool is read-only until enough sites have confirmed its state after a restart of its nodes; "
-            "`coframe pool status` names them"
+            "the pool is read-only after a restart of its nodes, until enough sites and any awaited administrators "
+            "have confirmed its state; `coframe pool status` says for whom it waits"
         )
 
 
