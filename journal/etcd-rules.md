@@ -65,6 +65,21 @@ Two wrong guesses concerned the transfer for links. With 5 s of timeliness, the 
 30 s did not end that either, so the rule now needs a cut link, and leaves a slow one to the failure detector.
 And a proxy before a stopped member closes the connection where the kernel would refuse it. That first counted as a cut link, and cost a failed founding of 20 s.
 
+## Results
+
+On five cores of a shared machine at a load of 30 to 50. The figures of 0.5.0 are the report's, and were not alternated with these.
+
+| `slow_region_stalls_majority.py`, of 40 s | 0.5.0 | Now |
+|---|---|---|
+| No read succeeds, region a congested | 22.9, 14.3, 7.1 and 5.6 s | 4.7, 7.8, 10.9, 5.3 and 7.7 s |
+| The same, cut off | 6.5 to 10.7 s | 6.7 s, once |
+| The longest time of a healthy node without a quorum, congested | Up to 45 s | 2, 6, 6, 1 and 5 s |
+
+**The goal of 4 s is missed in three of five trials.** A lossy link lets some reads through, so the stall is certain only after 3 to 4.5 s. If the remote node wins, a later transfer costs about 1 s more.
+A region that was cut off for 6 s in every 15 cost one gap of 1.9 s. The last four trials each had a new pool, because the failure detector kept region a excluded, and the script could not move the leader back.
+
+In one run of `slow-regions.toml`, with 42 sites, its seven faults caused two forced campaigns and two transfers. The slow regions' rounds took 35, 34 and 32 s, the flapping one's 45 s, and the lost one's 38 s. The replay matched.
+
 ## All patterns
 
 `tests/node/test_link_patterns.py` runs the pure functions, in 7 s, on all 125 patterns of healthy, cut, slow and one-way links between 3 nodes and between 3 regions, and on all 1,024 of cut, and of slow, links between 5 nodes.
@@ -72,6 +87,8 @@ Packets that are dropped in one direction stop TCP in both, so that is a cut. On
 
 It checks that nobody campaigns against a leader that serves a majority; that any other slow leader is replaced, and only by a node that would serve one; that transfers end; that a connected majority
 continues after the loss of one or two nodes, for every order of the logs; and that restarted nodes found a cluster, for every holder of the best log.
+
+We removed ten conditions of the rules in turn, and a test failed each time.
 
 Raft itself can elect nobody if only one member reaches a quorum and its log is not the longest, as in a chain of three survivors of five. The stop after 20 s is for that. It has not run on real processes.
 
