@@ -61,6 +61,9 @@ Under uploads the turns also collided, for 12 s in all. We then left every term 
 and the three long ones had no forced election; then 1.9, 3.8 and 2.2 s with the same code. We did not find the cause, and closed the two gaps that could explain it: a member campaigns after Raft's longest timer,
 and an excluded node counts if nobody has seen the leader serve for 3 s.
 
+A model that tested the publication on overloaded cores saw six forced elections in 24 s without a fault: there every leader is late, and a late one got no new timeout. From the third leader in 30 s on, each now gets one,
+plus 0, 2, 6 and 14 s. Only a unit test covers that, and the results below precede it.
+
 Two wrong guesses concerned the transfer for links. With 5 s of timeliness, the leadership went back and forth: a leader's duplicate appends congest its own link, so the other always looks better.
 30 s did not end that either, so the rule now needs a cut link, and leaves a slow one to the failure detector.
 And a proxy before a stopped member closes the connection where the kernel would refuse it. That first counted as a cut link, and cost a failed founding of 20 s.

@@ -2,14 +2,17 @@
 
 import math
 import time
+from collections import deque
 
 from msgspec import UNSET, UnsetType
 
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.etcd.guard import Stall
 
 OVERDUE_READ_S = FAILURE_TIMEOUT_S / 8
 OVERDUE_ROUND_TRIP_COUNT = 2
+# The winner of an election in a congested region is replaced at once. In a saturated pool every leader is late.
+MAX_IMMEDIATE_ELECTION_COUNT = 2
 
 
 class ReadMonitor:
@@ -17,7 +20,8 @@ class ReadMonitor:
         self.leader_index: int | None = None  # Of the last leader, also during an election.
         self.leadership: tuple[str, str] | None = None  # Its member ID, and the term.
         self._probe_started_at = self._stalled_since = math.inf
-        self._elected_at = -math.inf
+        self._timeout_started_at = -math.inf
+        self._election_times: deque[float] = deque(maxlen=8)
 
     def is_overdue(self, round_trip_s: float) -> bool:
         return time.monotonic() - self._stalled_since >= OVERDUE_READ_S + OVERDUE_ROUND_TRIP_COUNT * round_trip_s
@@ -33,12 +37,17 @@ class ReadMonitor:
             self._stalled_since = math.inf
 
     def record_leader(self, leadership: tuple[str, str], leader_index: int | None, is_late: bool) -> None:
-        """A new leader with a timely link gets the whole timeout."""
-        self.leadership, self.leader_index = leadership, leader_index
-        if not is_late:
-            self._elected_at = time.monotonic()
+        """A new leader with a timely link gets the whole timeout. After repeated elections, any gets a longer one."""
+        self.leadership, self.leader_index, now = leadership, leader_index, time.monotonic()
+        self._election_times.append(now)
+        excess_count = sum(now - at < SLOW_NODE_EXPIRY_S for at in self._election_times) - MAX_IMMEDIATE_ELECTION_COUNT
+        if excess_count > 0:
+            self._timeout_started_at = now + FAILURE_TIMEOUT_S * (2 ** (excess_count - 1) - 1)
+        elif not is_late:
+            self._timeout_started_at = now
 
     def build_stall(self, round_trip_s: float) -> Stall | UnsetType:
         if self.leader_index is None or not self.is_overdue(round_trip_s):
             return UNSET
-        return Stall(self.leader_index, int(1000 * (time.monotonic() - max(self._stalled_since, self._elected_at))))
+        duration_s = time.monotonic() - max(self._stalled_since, self._timeout_started_at)
+        return Stall(self.leader_index, max(0, int(1000 * duration_s)))
