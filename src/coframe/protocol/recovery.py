@@ -29,7 +29,7 @@ class RecoveryStatus(Struct, frozen=True):
     weights_revision: int = 0  # The revision whose weights the next round starts from.
     round_number: int = 0  # The newest round that is known to have opened.
     lost_round_count: int = 0  # The newest rounds, whose reports only the lost disks had.
-    is_storage_full: bool = False  # A site has sent weights that the nodes could not store.
+    is_storage_full: bool = False  # The nodes could not store weights or records that the recovery needs.
     lacks_revisions: bool = False  # The log names revisions after ``head_revision``, which no member has supplied.
 
     def remove_names(self) -> "RecoveryStatus":

@@ -58,7 +58,8 @@ def reconcile_pool(
         while (status := await fetch_recovery_status(client)).state != "serving":
             await certify_nodes(client)  # Restored nodes cannot read the log before that.
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
-            if status.has_fork or (status.missing_site_count and time.monotonic() >= deadline):
+            is_waiting = status.missing_site_count or status.is_storage_full
+            if status.has_fork or (is_waiting and time.monotonic() >= deadline):
                 break
             if time.monotonic() >= notice_at:
                 click.echo(describe_recovery(status), err=True)

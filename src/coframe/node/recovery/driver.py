@@ -8,15 +8,16 @@ import structlog
 from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, STAGGER_S, TICK_S
 from coframe.node.recovery.finality import Finality, needs_snapshot
+from coframe.node.recovery.inputs import BLOCKED_STEP_KEY
 from coframe.node.recovery.log_state import LogState
-from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, Resuming
+from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, Resuming, Serving
 from coframe.node.recovery.procedure import Recovery, SupersededError
 from coframe.node.recovery.replies import ReplyTable
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 
 APPOINTMENT_DELAY_PER_MEMBER_S = 0.0005
 SNAPSHOT_DELAY_S = FAILOVER_S  # Between rounds, this lets the sites download the revision first.
@@ -27,6 +28,7 @@ logger = structlog.get_logger()
 class LogDriver:
     def __init__(self, runtime: NodeRuntime, ledger: Ledger, view: RoundView, records: Records) -> None:
         self._log = ledger.log
+        self._metadata = runtime.metadata
         self._view = view
         self._settings = runtime.settings
         self._replies = ReplyTable(runtime.metadata)
@@ -93,6 +95,10 @@ class LogDriver:
         except SupersededError:
             self._superseded_count += not isinstance(state.mode, AwaitingWitnesses)
             await self._log.refresh()
+        except RefusalError as error:
+            if error.reason is Reason.STORAGE_FULL and not isinstance(state.mode, Serving):
+                await self._metadata.transact({}, {BLOCKED_STEP_KEY: state.mode.epoch.nonce.encode()})
+            raise
 
     async def _appoint_witnesses(self, _: LogState) -> None:
         # One pass covers a burst of joins or replies. It reads every member, so a large pool makes fewer.

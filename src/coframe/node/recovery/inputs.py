@@ -35,6 +35,7 @@ from coframe.storage.metadata import MetadataStore
 HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
 WEIGHTS_PREFIX = RECOVERY_PREFIX + "weights/"  # By digest, the references of the supplied weights.
 STORAGE_FULL_KEY = RECOVERY_PREFIX + "storage_full"  # The nonce of the epoch in which supplied weights did not fit.
+BLOCKED_STEP_KEY = RECOVERY_PREFIX + "blocked_step"  # The same for a blob that a step of the recovery writes.
 HELD_PREFIX = RECOVERY_PREFIX + "held/"
 BACKUP_RETENTION_KEY = RECOVERY_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
 MAX_BATCH_RECORD_COUNT = 1000

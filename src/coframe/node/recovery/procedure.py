@@ -18,6 +18,7 @@ from coframe.node.recovery.entry_content import EventKind, compute_round_block_s
 from coframe.node.recovery.finality import list_candidates
 from coframe.node.recovery.inputs import (
     BACKUP_RETENTION_KEY,
+    BLOCKED_STEP_KEY,
     MAX_BATCH_RECORD_COUNT,
     apply_held_changes,
     read_held_changes,
@@ -173,7 +174,8 @@ class Recovery:
             candidates = choose_witnesses(*await list_candidates(self._ledger, self._records, round_state, members))
             plan = replace(plan, missing_confirmation_count=count_missing_confirmations(candidates, plan.head_senders))
         updated = replace(writer.state.apply_event(LogInstalled(plan)), witness_version=writer.state.sequence + 1)
-        await writer.commit(updated, {ledger.MEMBERSHIP_VERSION_KEY: b"%d" % updated.witness_version})
+        version = b"%d" % updated.witness_version
+        await writer.commit(updated, {ledger.MEMBERSHIP_VERSION_KEY: version}, delete_keys=[BLOCKED_STEP_KEY])
 
     async def _recover_settings(self, stored: Mapping[str, bytes], adopted: Mapping[str, bytes]) -> PoolSettings:
         """Return the adopted settings, with assets and withheld episodes that the nodes have. No site holds those."""

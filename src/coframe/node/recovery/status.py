@@ -5,9 +5,9 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from coframe.node.recovery.finality import list_candidates
-from coframe.node.recovery.inputs import STORAGE_FULL_KEY
+from coframe.node.recovery.inputs import BLOCKED_STEP_KEY, STORAGE_FULL_KEY
 from coframe.node.recovery.log_state import LogState
-from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses
+from coframe.node.recovery.mode import AdoptingLog, AwaitingWitnesses, Serving
 from coframe.node.recovery.promises import PromiseCounter, read_promise_counter
 from coframe.node.recovery.replies import list_serving_ids, read_replies
 from coframe.node.state.ledger import Ledger
@@ -43,8 +43,10 @@ async def read_recovery_status(
             lacks_revisions=plan.lacks_headers,
             has_fork=plan.has_fork and not state.is_serving,
         )
+    if not isinstance(mode, Serving):
+        key = STORAGE_FULL_KEY if isinstance(mode, AwaitingWitnesses) else BLOCKED_STEP_KEY
+        status = replace(status, is_storage_full=await metadata.get(key) == mode.epoch.nonce.encode())
     if isinstance(mode, AwaitingWitnesses):
-        status = replace(status, is_storage_full=await metadata.get(STORAGE_FULL_KEY) == mode.epoch.nonce.encode())
         return await _add_missing_promises(metadata, ledger, state, mode, status)
     return await _add_missing_acknowledgments(metadata, ledger, records, state, status) if state.is_serving else status
 
@@ -153,7 +155,7 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
         return None
     if status.is_storage_full:
         return (
-            "The pool is read-only, since its nodes lack the disk space for the weights that the sites have sent. "
+            "The pool is read-only, since its nodes lack the disk space for the weights and records to restore. "
             "Enlarge their disks or raise capacity_bytes, and restart all of them."
         )
     if status.has_fork:
