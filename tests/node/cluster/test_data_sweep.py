@@ -30,6 +30,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
@@ -474,14 +475,15 @@ async def test_single_node_serves_its_status_without_the_configuration_blob(pool
         assert "Nothing is lost" not in status.durability.description
 
 
-async def restart_without_the_roster(pool: PoolFixture, cluster: LocalCluster) -> PoolStatus:
-    """Open a round, truncate its roster while the node is down, and return the status before any site answers."""
+async def restart_without_the_roster(pool: PoolFixture, cluster: LocalCluster, *earlier: BlobRef) -> PoolStatus:
+    """Open a round, and restart with its roster and ``earlier`` truncated. Return the status before a site answers."""
     roster = (await pool.open_round()).roster
     await pool.wait_for_finality()
     pool.disconnect_witnesses()
     cluster.kill_node(0)
-    for path in cluster.get_data_directory(0).glob(f"blobs/**/*{roster.digest}*"):
-        os.truncate(path, 0)
+    for blob in (roster, *earlier):
+        for path in cluster.get_data_directory(0).glob(f"blobs/**/*{blob.digest}*"):
+            os.truncate(path, 0)
     cluster.start_node(0)
     await cluster.wait_until_ready()
     return await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
@@ -497,16 +499,18 @@ async def test_single_node_rebuilds_the_roster_that_the_open_round_wrote(pool_pa
 
 
 async def test_single_node_serves_its_status_without_the_roster_of_the_open_round(pool_path):
-    """Round 2 has the roster of round 1, so the log has no record that rebuilds it."""
+    """The log has only the difference from the roster of round 1, which is lost too."""
     async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
         await pool.run_round(1)
-        status = await restart_without_the_roster(pool, cluster)
+        first_roster = (await pool.administrator.get_round()).record.message.roster
+        await pool.enroll_sites("c")
+        status = await restart_without_the_roster(pool, cluster, first_roster)
         assert any("roster of round 2 is lost" in notice for notice in status.notices)
         assert "Nothing is lost" not in status.durability.description
-        pool.connect_witnesses("ab")
-        assert (await pool.wait_for_recovery()).lost_round_count == 2
-        assert [entry.revision for entry in await pool.run_round(3)] == [2, 2]
+        pool.connect_witnesses("abc")
+        assert (await pool.wait_for_recovery()).lost_round_count == 1
+        assert [entry.revision for entry in await pool.run_round(3)] == [2, 2, 2]
 
 
 async def test_single_node_exits_with_the_remedy_after_damage_to_its_open_database(pool_path):
