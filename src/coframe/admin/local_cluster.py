@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -203,17 +203,21 @@ class LocalCluster:
         statuses = await self.fetch_member_statuses() if self.node_count > 1 else []
         return next((index for index, status in enumerate(statuses) if status and status.is_leader), None)
 
-    async def _find_ready_nodes(self, session: aiohttp.ClientSession, node_indices: set[int]) -> set[int]:
-        async def is_node_ready(node_index: int) -> bool:
-            with suppress(aiohttp.ClientError, OSError, RefusalError):
-                url = f"{self.settings.get_api_url(node_index)}/ready"
-                async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
-                    # A node that lacks only a certified key is ready for ``certify_nodes``.
-                    return response.ok or decode_message(await response.read(), Refusal).reason is Reason.NODE_BUSY
-            return False
+    async def _probe_nodes(self, session: aiohttp.ClientSession, node_indices: Collection[int]) -> dict[int, str]:
+        """Return why each node that is not ready has failed ``GET /ready``."""
 
-        results = await asyncio.gather(*map(is_node_ready, node_indices))
-        return {node_index for node_index, is_ready in zip(node_indices, results, strict=True) if is_ready}
+        async def probe_node(node_index: int) -> str | None:
+            url = f"{self.settings.get_api_url(node_index)}/ready"
+            try:
+                async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
+                    refusal = None if response.ok else decode_message(await response.read(), Refusal)
+            except (aiohttp.ClientError, OSError, RefusalError) as error:
+                return str(error) or repr(error)
+            # A node that lacks only a certified key is ready for ``certify_nodes``.
+            return None if refusal is None or refusal.reason is Reason.NODE_BUSY else refusal.message
+
+        causes = await asyncio.gather(*map(probe_node, node_indices))
+        return {index: cause for index, cause in zip(node_indices, causes, strict=True) if cause is not None}
 
     def _load_identity(self) -> PoolIdentity:
         """The nodes' certificates verify only through the last few API authorities."""
@@ -229,15 +233,16 @@ class LocalCluster:
         """Return once each of ``node_indices`` (by default, every node) has answered ``GET /ready``."""
         if node_indices is None:
             node_indices = set(range(self.node_count)) - self._list_moved_nodes()
-        pending = node_indices = set(node_indices)
+        pending = dict.fromkeys(node_indices := sorted(node_indices), "")
         deadline = time.monotonic() + timeout_s
         async with create_session(self._load_identity(), None) as session:
-            while pending := pending - await self._find_ready_nodes(session, pending):
+            while pending := await self._probe_nodes(session, pending):
                 for node_index in pending:
                     if self.get_process_id(node_index) is None:
                         raise self.describe_failure(node_index, "is not running")
                 if time.monotonic() > deadline:
-                    raise self.describe_failure(min(pending), f"is not ready after {timeout_s} s")
+                    node_index, cause = min(pending.items())
+                    raise self.describe_failure(node_index, f"is not ready after {timeout_s} s ({cause})")
                 await asyncio.sleep(POLL_INTERVAL_S)
         while await self.certify_nodes(node_indices):
             if time.monotonic() > deadline:
