@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.node.etcd.exclusion import fetch_voter_view
 from tests.node.cluster.test_recovery import A, B, C, read_everywhere
 from tests.support.clusters import MetadataCluster
 from tests.support.pool import PoolFixture
@@ -30,6 +31,23 @@ async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_i
         await cluster.create_record(B, "later", b"value")
         cluster.resume_node(C) if cluster.get_process_id(C) else cluster.start_node(C)
         assert await read_everywhere(cluster, "record") == await read_everywhere(cluster, "later") == {b"value"}
+
+
+async def test_a_survivor_without_a_leader_updates_the_index_of_its_voters(pool_path):
+    """An index from before the last change of the voters would void its claim to a current log."""
+    async with MetadataCluster(pool_path, 3) as cluster, cluster.open_gateway(A) as gateway:
+        view, index = await fetch_voter_view(gateway, 1, None, None)
+        await cluster.create_record(A, "record", b"value")
+        for fault in (cluster.pause_node, cluster.kill_node):
+            fault(B)
+            fault(C)
+
+        async def has_no_leader() -> bool:
+            return "leader" not in await gateway.fetch_member_status()
+
+        await wait_until(has_no_leader)
+        later_view, later_index = await fetch_voter_view(gateway, 1, None, (view, index))
+        assert later_view == view and later_index > index
 
 
 @pytest.mark.parametrize("node_count", [3, 5])

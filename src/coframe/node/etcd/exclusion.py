@@ -42,12 +42,15 @@ log = structlog.get_logger()
 async def fetch_voter_view(
     gateway: EtcdGateway, epoch: int, status: Reply | None, previous: tuple[VoterView, int] | None
 ) -> tuple[VoterView, int]:
-    """Return the voters that this member has applied, and a Raft index up to which it had applied all entries."""
-    status = status or await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+    """Return the voters that this member has applied, and a Raft index up to which it had applied all entries.
+
+    The index can precede the voters' last change, so a member that has lost its leader must answer too.
+    """
+    status = status or await gateway.fetch_member_status(PROBE_TIMEOUT_S)
     applied_index = int(status["raftAppliedIndex"])
     if previous is not None and previous[1] == applied_index:
         return previous
-    members = (await gateway.call_once("cluster/member/list", {}, PROBE_TIMEOUT_S))["members"]
+    members = await gateway.fetch_applied_members(PROBE_TIMEOUT_S)
     urls = sorted(member["peerURLs"][0] for member in members if not member.get("isLearner"))
     return VoterView(epoch, tuple(urls)), applied_index
 

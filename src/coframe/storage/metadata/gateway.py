@@ -145,12 +145,14 @@ class EtcdGateway:
             for attempt in attempts:
                 _abandon_attempt(attempt)
 
-    async def _fetch_page(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    async def _fetch_page(
+        self, method: str, path: str, body: bytes | None = None, timeout_s: float = OPERATION_TIMEOUT_S
+    ) -> bytes:
         """Unlike a call, it succeeds on a member that knows no leader."""
         headers = {_LEADER_HEADER: "false"}
         try:
             async with (
-                asyncio.timeout(OPERATION_TIMEOUT_S),
+                asyncio.timeout(timeout_s),
                 self._session.request(method, self.url + path, data=body, headers=headers) as response,
             ):
                 content = await response.read()
@@ -163,9 +165,16 @@ class EtcdGateway:
         """Return the member's metrics in the Prometheus text format."""
         return (await self._fetch_page("GET", "/metrics")).decode()
 
-    async def fetch_member_status(self) -> Reply:
+    async def fetch_member_status(self, timeout_s: float = OPERATION_TIMEOUT_S) -> Reply:
         """Return the reply to ``maintenance/status``. Its ``raftTerm`` is that of the last applied entry."""
-        return msgspec.json.decode(await self._fetch_page("POST", "/v3/maintenance/status", b"{}"), type=Reply)
+        return msgspec.json.decode(
+            await self._fetch_page("POST", "/v3/maintenance/status", b"{}", timeout_s), type=Reply
+        )
+
+    async def fetch_applied_members(self, timeout_s: float) -> list[Reply]:
+        """Return the cluster's members as of this member's applied entries."""
+        content = await self._fetch_page("POST", "/v3/cluster/member/list", b"{}", timeout_s)
+        return list(msgspec.json.decode(content)["members"])
 
     async def fetch_raft_state(self) -> Reply:
         """Return ``term``, ``raftState``, ``commit``, ``applied``, and in hexadecimal ``lead`` and ``vote``."""
