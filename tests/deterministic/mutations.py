@@ -96,7 +96,7 @@ REVERTED_FIXES = {
     ),
     "jump_after_restart": Mutation(
         "honest penalty",
-        972_000_059_880,
+        1_186_000_059_880,
         [SINGLE_OBSERVER, Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }

@@ -14,7 +14,7 @@ from tests.deterministic.evaluation import SimulatedSum
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.scenario import Behavior, Scenario
 from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, run_round
-from tests.deterministic.test_returning_publication import get_publication_s
+from tests.deterministic.test_returning_publication import get_publication_s, list_plans
 from tests.deterministic.test_wrong_sums import (
     ROUND_COUNT,
     create_scenario,
@@ -80,6 +80,13 @@ def test_only_the_wrong_node_is_named(monkeypatch, wrong_index):
     monkeypatch.setattr(SimulatedSum, "export_stripe", export_wrong_stripe)
     run_with_slow_stripes(monkeypatch, world)
     assert list_named_nodes(world) == [wrong_index]
+
+
+@pytest.mark.parametrize("wrong_index", range(4))
+def test_node_with_a_right_export_is_named_if_it_stores_a_wrong_result(monkeypatch, wrong_index):
+    world = create_world(0, REGIONS, [wrong_index])
+    run_with_slow_stripes(monkeypatch, world)
+    assert list_named_nodes(world) == ([wrong_index] if list_plans(world, wrong_index) else [])
 
 
 def test_node_whose_wrong_result_follows_the_commit_is_named():
