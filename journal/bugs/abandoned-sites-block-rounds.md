@@ -10,5 +10,6 @@
 `reconcile` names the abandoned revisions, and with several regions asks for `pool adopt`. It does not adopt by itself, since that signs one node's word unseen.
 
 **Test.** `tests/administration/test_command_sequences.py::test_rounds_open_after_a_discontinuity_that_abandons_logged_revisions`
+The copy `benchmarks/cases/restores/abandon_sites_blocks_rounds.py` adds `--no-other-disks`, without which [the silence period](../silence-period.md) refuses the discontinuity.
 
 **Cost.** One placeholder report for each abandoned round.

@@ -10,5 +10,6 @@
 A trial that rotated the root in the shared file still destroyed production's root key. A trial resumes with a discontinuity, so a pool that has one now copies the file first. Production's next command refuses, and names the copy.
 
 **Test.** `tests/administration/test_outdated_root_key.py::test_rotation_ignores_the_key_set_of_a_trial_restore`, and `test_root_rotation_of_a_trial_restore_keeps_the_original_root_key`
+The copy `benchmarks/cases/restores/trial_restore_revokes_production_keys.py` adds `--no-other-disks`, without which [the silence period](../silence-period.md) refuses the discontinuity.
 
 **Cost.** Key set numbers can have gaps. After a real discontinuity, the operator deletes the copy of each replaced root key.
