@@ -16,7 +16,7 @@ from coframe.node.state.records import Records
 from coframe.protocol.administration import ChangeProof, build_proof
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Count, Message, decode_message, encode_message
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import Member, MemberName, Roster
 from coframe.protocol.rounds import RoundRecord
 from coframe.storage.blobs import BlobStore
@@ -104,12 +104,7 @@ async def restore_opening_blobs(blobs: BlobStore, state: RoundState, logged: Map
             await blobs.put(blob, data)
 
     if not await has_blob(blobs, record.roster, is_majority_sufficient=True):
-        try:
-            await store_match(record.roster, await _rebuild_roster(blobs, opening))
-        except RefusalError as error:
-            # The pool can resume without an ended round's roster, and names a full disk only after this step.
-            if error.reason is not Reason.STORAGE_FULL or state.phase != "ended":
-                raise
+        await store_match(record.roster, await _rebuild_roster(blobs, opening))
     if state.phase == "ended" or opening.round_number != record.round_number:
         return
     if record.changes and opening.proof and not await has_blob(blobs, record.changes, is_majority_sufficient=True):
