@@ -55,7 +55,7 @@ REVERTED_FIXES = {
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        92_000_000_076,
+        383_000_000_076,
         [
             SINGLE_OBSERVER,
             Edit(
