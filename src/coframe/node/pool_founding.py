@@ -7,6 +7,7 @@ from http import HTTPStatus
 
 import structlog
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.node.http_buffers import build_reply
@@ -90,7 +91,13 @@ def _create_application(directory: NodeDirectory, settings: NodeSettings) -> web
             message = f"this node takes part in no founding: {error}"
         return build_reply(Refusal(Reason.UNAVAILABLE, message), HTTPStatus.SERVICE_UNAVAILABLE)
 
-    application = web.Application()
+    @web.middleware
+    async def close_connection(request: web.Request, handler: Handler) -> web.StreamResponse:
+        """A connection that is in its TLS handshake outlives the runner, and its client must reach an API worker."""
+        (response := await handler(request)).force_close()
+        return response
+
+    application = web.Application(middlewares=[close_connection])
     application.on_response_prepare.append(add_release_header)
     application.router.add_route("*", "/{path:.*}", handle_request)
     return application

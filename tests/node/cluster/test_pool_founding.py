@@ -2,6 +2,8 @@
 
 import asyncio
 import shutil
+import ssl
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -17,7 +19,7 @@ from coframe.admin.restored_pool import restore_pool
 from coframe.admin.root_key import get_root_key_path
 from coframe.client.credentials import Credentials, load_credentials, save_credentials
 from coframe.client.transport import ClientOptions, PoolClient
-from coframe.node.pool_founding import accept_founding, build_offer
+from coframe.node.pool_founding import accept_founding, build_offer, create_nonce, serve_founding
 from coframe.node.settings import NodeOptions, read_settings_file
 from coframe.node.startup import prepare_node_directory
 from coframe.protocol.errors import CoframeError, RefusalError, UnavailableError
@@ -28,7 +30,7 @@ from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from tests.node.cluster.test_repeated_installation import convert_to_earlier_release
 from tests.support.definitions import MODEL, build_untrained_definition
-from tests.support.waiting import wait_for_log
+from tests.support.waiting import wait_for_log, wait_until
 
 OPTIONS = ClientOptions(retry_timeout_s=90)
 
@@ -186,3 +188,30 @@ async def test_unused_directories_of_an_earlier_release_are_founded_with_a_new_i
             await run_first_command(admin_path, ClientOptions(retry_timeout_s=2))
     else:
         assert await run_first_command(admin_path) != stored.identity.pool_id
+
+
+async def test_connection_whose_handshake_outlasts_the_founding_server_is_closed_after_one_reply(pool_path):
+    """Otherwise its client would get that server's refusal for as long as it polls, and never reach an API worker."""
+    write_directories(pool_path, 1)
+    (directory,), connections = list_node_directories(pool_path), []
+    settings, context = read_settings_file(directory.path), ssl.create_default_context(cafile=pool_path / "api-ca.pem")
+    create_nonce(directory)
+    server = asyncio.create_task(serve_founding(directory, settings))
+
+    async def has_two_connections() -> bool:
+        with suppress(ConnectionRefusedError):
+            connections.append(await asyncio.open_connection(settings.address.host, settings.address.api_port))
+        return len(connections) == 2
+
+    await wait_until(has_two_connections)
+    (reader, writer), (_, later_writer) = connections
+    try:
+        await later_writer.start_tls(context, server_hostname=settings.address.host)  # So the first is accepted.
+        server.cancel()
+        await asyncio.wait([server])
+        await writer.start_tls(context, server_hostname=settings.address.host)
+        writer.write(b"GET /ready HTTP/1.1\r\nHost: node\r\n\r\n")
+        assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
+    finally:
+        writer.close()
+        later_writer.close()
