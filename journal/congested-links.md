@@ -82,3 +82,17 @@ The new code is be692a97, which also has the new rules on etcd and on the public
 - **The lost region's `ack_p99_s` shows no gain.** Over six runs of all versions it ranged from 10.5 to 23.4 s, and its `round_s` from 34.5 to 46.4 s, so one run's ratio is uncertain by over 10%. The link from b to c still limits it.
 - With region b slow, no bypass was decided, and the exclusion took 14 s. One of its nodes had been excluded first and had no traffic, which probably hid the congestion. Such a node no longer counts; only a test in virtual time has checked that.
 - An excluded node whose heartbeats fail can still take itself for a checking node, and fetch deltas across its slow link. That delays only its own region.
+
+## Slow disks look like a congested link
+
+Bytes that wait for a peer's disk count as backlog, and the third region's zeros touch no disk. So a healthy link can be bypassed. With the links above, 30 `full` sites that arrive within 8 s,
+and `slow_disk` at 2.5 MB/s on **all** nodes for 60 s, one run each on a shared machine:
+
+| Code | Bypassed | `round_s` | GB across regions |
+|---|---|---|---|
+| 45c20cce | | 103 | 1.51 |
+| The design above | b | 90 | 1.44 |
+| Only bytes that TCP has not delivered count (`experiments/undelivered_backlog.patch`) | c | 87 | 1.54 |
+| The same patch, without the fault | None | 14 | 0.28 |
+
+The patch neither prevented a bypass nor showed a gain, so it was left out. The larger cost is older: equally slow disks cause five times the traffic, probably because writes are abandoned and repeated.

@@ -249,3 +249,19 @@ def test_stalled_minority_is_excluded_until_it_commits_again(run_scenario, stall
         assert pool.list_excluded_regions() == {""}
 
     run_scenario(scenario)
+
+
+def test_bypass_ends_when_the_round_trips_fall_to_those_of_one_data_centre(run_scenario, monkeypatch):
+    """The regions are zones that appeared distant only during the fault."""
+
+    async def scenario(pool):
+        pool.loaded_link, pool.rates["ab"] = "ab", 5e6
+        assert await pool.record_exclusions(MAX_EXCLUSION_S) == {"b"}
+        pool.loaded_link = None
+        for link in HEALTHY_RATES:
+            monkeypatch.setitem(ROUND_TRIPS_S, link, 0.002)
+        await asyncio.sleep(10)
+        assert pool.list_excluded_regions() == {""}
+        assert not any(node.detector.congestion.congested_links for node in pool.nodes)
+
+    run_scenario(scenario)

@@ -136,6 +136,11 @@ class LinkCongestion:
         nodes = frozenset(() if region is None else view.list_region_nodes(region))
         self.bypassed_nodes = nodes if 2 * len(answering.keys() - nodes) > len(view.states) else frozenset()
 
+    def clear_state(self) -> None:
+        """Withdraw this node's reports, its decision and its votes."""
+        self.congested_regions, self.congested_links = (), {}
+        self.own_bypass, self.bypassed_nodes = None, frozenset()
+
     def list_replacement_peers(self, view: HealthView, answering: Collection[int], link: Link, now: float) -> list[str]:
         """Return the ends of ``link`` with which this node's region could work, preferably one that checks."""
         own_region = view.get_region(view.node_index)

@@ -48,8 +48,10 @@ class LinkArbiter:
                 silent_nodes = detector.lost_at.keys() - answering.keys()
                 self._congestion.update_state(view, answering, silent_nodes, round_number, time.monotonic())
                 detector.record_stalls(answering, time.monotonic())
-                if heartbeats.build_heartbeat() != previous:
-                    heartbeats.changes.notify()
+            else:  # Zones of one data centre can appear distant for the duration of a fault.
+                self._congestion.clear_state()
+            if heartbeats.build_heartbeat() != previous:
+                heartbeats.changes.notify()
 
     async def _arbitrate_links(self) -> None:
         while True:
