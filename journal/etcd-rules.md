@@ -101,6 +101,6 @@ Raft itself can elect nobody if only one member reaches a quorum and its log is 
 - **A node lost its vote while no node reached it, and returns after the loss of a second** (`cut_link_then_crash.py --pause`). Let A and C be the voters. If B and C could found a cluster, A might only be cut off.
   C then returns to an old disk while B is down. A sees a plain restart of C beside an absent B, which [it must recover](restart-beside-absent-node.md), so one old disk loses B's and C's writes.
   A pool can recover from only one of the two. We kept the restart: a region is often away for hours, and the other case needs two regions down at once.
-- **A node accepts no connection from any other, but can connect to them.** It counts as unreachable after a restart of all nodes. That is avoidable, by pushing its status, and was not built.
+- **A node accepts no connection from any other, but can connect to them.** It counts as unreachable after a restart of all nodes. That is avoidable, by pushing its status, and was not built. `test_link_patterns.py` has the expected failure.
 
 The search does not cover timing, mixtures of slow and cut links between five separate nodes, or a change of the node count, during which the founders and the stop ignore the links.

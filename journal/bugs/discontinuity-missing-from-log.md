@@ -13,3 +13,4 @@ The nodes return to earlier disks and wait for the administrator, whose command 
 Read-only credentials acknowledge from memory, as [for an enrollment](enrollment-missing-from-log.md).
 
 **Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_discontinuity_that_no_administrator_has_stored_starts_no_second_chain` forks without the fix.
+`test_pending_head_that_an_unstored_discontinuity_names_outlives_a_rollback` is the expected failure for the open part.

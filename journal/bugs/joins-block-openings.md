@@ -16,3 +16,4 @@ The case then had 8 openings in 90 s. Each kept its roster and its proof, 37 MB 
 **Cost.** One metadata record, and one more read beside that of `membership_version`.
 
 **What remains.** A signed attempt that then loses to an administrator's change, to another node or to a crash still leaves its roster and its proof. No site can cause that, but nothing collects them.
+`test_opening_that_fails_at_its_commit_leaves_no_roster` is the expected failure.

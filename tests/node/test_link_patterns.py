@@ -219,6 +219,12 @@ def test_restarted_nodes_found_a_cluster_if_all_reach_each_other_through_relays(
                     assert choose_action(index, network.node_set, view).action is Action.WAIT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd-rules: no node can poll the status of node 0")
+def test_restarted_nodes_found_a_cluster_beside_a_node_that_accepts_no_connection():
+    network = Network(3, {(0, 1): FORWARD, (0, 2): FORWARD})
+    assert find_founders(network, build_waiting_statuses(network, best_index=1))
+
+
 def test_relays_reach_every_node_of_a_connected_network():
     for network in list_networks("abcde", (HEALTHY, CUT)):
         reached = {0}

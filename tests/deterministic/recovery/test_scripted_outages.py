@@ -49,6 +49,10 @@ class ForkError(Exception):
     pass
 
 
+class LossError(Exception):
+    pass
+
+
 class SecondDrawError(Exception):
     pass
 
@@ -58,6 +62,10 @@ class BackwardReadError(Exception):
 
 
 class StallError(Exception):
+    pass
+
+
+class UnusedBlobError(Exception):
     pass
 
 
@@ -209,6 +217,26 @@ class Script(RecoverySchedule):
         self._sites[3].start()
         await self.wait_until(lambda: self._checker.state.is_serving)
         assert (await self._read_report(round_number)).skip is None
+
+    async def enroll_a_site_during_an_opening(self, monkeypatch) -> None:
+        async def open_after_an_enrollment(ledger, previous, opened, *arguments) -> bool:
+            monkeypatch.setattr(Ledger, "open_round", open_round)
+            await self._start_command(self._enroll)
+            is_opened = await open_round(ledger, previous, opened, *arguments)
+            attempts.append((opened.record.roster, is_opened))
+            return is_opened
+
+        await self.publish_revisions()
+        await self._pause_rounds()
+        await self._start_command(self._enroll)  # The failed attempt then has a roster that no round has.
+        open_round, attempts = Ledger.open_round, []
+        monkeypatch.setattr(Ledger, "open_round", open_after_an_enrollment)
+        await self._start_command(partial(self._set_last_round, last_round=None))
+        await self.publish_revisions(count=3)
+        [(roster, is_opened)] = attempts
+        assert not is_opened and roster != self._checker.round_state.record.roster
+        if any(roster in host.disk for host in self._world.nodes):
+            raise UnusedBlobError(roster)
 
     async def roll_back_into_an_audit(self) -> None:
         def list_pending_names() -> list[str]:
@@ -472,6 +500,26 @@ class Script(RecoverySchedule):
         await self.publish_revisions()
         assert "until an administrator has stored" in describe_recovery(status)
 
+    async def roll_back_before_a_discontinuity_that_names_a_pending_head(self, is_stored: bool) -> None:
+        await self.publish_revisions()
+        snapshot, client = take_snapshot(self._pool), create_client(self._pool, "admin")
+        for site in self._sites:
+            site.stop()
+        (site := await self._reader.start_task(self._enroll(client))).start()
+        await self.wait_until(lambda: self._checker.state.pending)
+        site.stop()
+        while not self._checker.discontinuities:
+            await self._reader.start_task(self._sign_discontinuity(client, has_no_other_disks=False))
+            await asyncio.sleep(1)
+        if is_stored:
+            await self._start_command(PoolClient.get_member)
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._start_command(self._wait_for_service)
+        for site in self._sites:  # The first two sites get 5 s to resume the pool without the third.
+            site.start()
+            await asyncio.sleep(5)
+        await self.wait_until(lambda: self._checker.state.is_serving)
+
     async def _revoke_first_sites(self, client: PoolClient) -> None:
         await client.request("POST", "/v1/admin/revocations", object, ["site0", "site1"])
 
@@ -573,7 +621,8 @@ def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 1, 
     )
     run = run_scenario(World(0, node_count), scenario, lambda *items: Script(*items).run_steps(steps))
     if run.violation is not None:
-        raise ForkError(run.violation) if run.violation.kind == "fork" else run.violation
+        error_type = {"fork": ForkError, "loss": LossError}.get(run.violation.kind)
+        raise error_type(run.violation) if error_type else run.violation
 
 
 def test_stalled_write_of_a_promise_does_not_hide_the_resumed_pool(monkeypatch):
@@ -628,6 +677,11 @@ def test_open_round_continues_on_disks_that_lack_its_roster_and_proof(node_count
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_audit_that_a_rollback_interrupts_is_no_offense(node_count):
     run_script(Script.roll_back_into_an_audit, node_count)
+
+
+@pytest.mark.xfail(strict=True, raises=UnusedBlobError, reason="joins-block-openings: nothing deletes that roster")
+def test_opening_that_fails_at_its_commit_leaves_no_roster(monkeypatch):
+    run_script(partial(Script.enroll_a_site_during_an_opening, monkeypatch=monkeypatch))
 
 
 def test_site_gets_the_secret_of_a_skipped_round_only_once_its_end_is_final():
@@ -690,6 +744,17 @@ def test_disks_from_before_a_discontinuity_start_no_second_chain(options):
 def test_discontinuity_that_no_administrator_has_stored_starts_no_second_chain():
     with replace_attributes(SHORT_SILENCE):
         run_script(Script.roll_back_before_a_discontinuity_that_no_command_stored)
+
+
+def test_pending_head_that_a_stored_discontinuity_names_outlives_a_rollback():
+    with replace_attributes(SHORT_SILENCE):
+        run_script(partial(Script.roll_back_before_a_discontinuity_that_names_a_pending_head, is_stored=True))
+
+
+@pytest.mark.xfail(strict=True, raises=LossError, reason="discontinuity-missing-from-log: its head is final at once")
+def test_pending_head_that_an_unstored_discontinuity_names_outlives_a_rollback():
+    with replace_attributes(SHORT_SILENCE):
+        run_script(partial(Script.roll_back_before_a_discontinuity_that_names_a_pending_head, is_stored=False))
 
 
 @pytest.mark.parametrize("outage_s", [3000, 3700])
