@@ -22,6 +22,7 @@ class ReadMonitor:
         self._probe_started_at = self._stalled_since = math.inf
         self._timeout_started_at = -math.inf
         self._election_times: deque[float] = deque(maxlen=8)
+        self._has_previous_term = False  # ``leadership`` has that term until the leader's first entry is applied.
 
     def is_overdue(self, round_trip_s: float) -> bool:
         return time.monotonic() - self._stalled_since >= OVERDUE_READ_S + OVERDUE_ROUND_TRIP_COUNT * round_trip_s
@@ -38,8 +39,11 @@ class ReadMonitor:
 
     def record_leader(self, leadership: tuple[str, str], leader_index: int | None, is_late: bool) -> None:
         """A new leader with a timely link gets the whole timeout. After repeated elections, any gets a longer one."""
-        self.leadership, self.leader_index, now = leadership, leader_index, time.monotonic()
-        self._election_times.append(now)
+        (previous_leader, previous_term), now = self.leadership or (None, None), time.monotonic()
+        if not (self._has_previous_term and leadership[0] == previous_leader):
+            self._election_times.append(now)
+        self._has_previous_term = leadership[1] == previous_term
+        self.leadership, self.leader_index = leadership, leader_index
         excess_count = sum(now - at < SLOW_NODE_EXPIRY_S for at in self._election_times) - MAX_IMMEDIATE_ELECTION_COUNT
         if excess_count > 0:
             self._timeout_started_at = now + FAILURE_TIMEOUT_S * (2 ** (excess_count - 1) - 1)
