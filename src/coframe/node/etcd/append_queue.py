@@ -15,6 +15,8 @@ import structlog
 
 from coframe.concurrency.ticks import wait_for_tick
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S
+from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.leader_rules import LEADER_LINK_AGE_S, list_timely_nodes
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S
 from coframe.node.etcd.raft_transport import reset_append_stream
 from coframe.node.etcd.rejoin import list_members
@@ -60,12 +62,16 @@ class DuplicateDetector:
         return senders
 
 
-def _needs_detection(state: SupervisorState) -> bool:
-    """A leader without a quorum commits nothing, and may need this member. Behind a slow link its status is unknown."""
-    statuses, index = state.list_statuses(), state.reads.leader_index
-    if index is None or index == state.settings.node_index or index >= len(statuses):
+def may_reset_stream(node_index: int, leader_index: int | None, statuses: Statuses) -> bool:
+    """Return whether the leader commits without this member. Behind a slow link the leader's status is unknown.
+
+    If the leader needs it, the commit index waits for its own acknowledgements, and a reset would stop all writes.
+    """
+    if leader_index is None or leader_index == node_index or leader_index >= len(statuses):
         return False
-    return (status := statuses[index]) is None or status.has_quorum
+    if (status := statuses[leader_index]) is None:
+        return True
+    return status.has_quorum and 2 * len(list_timely_nodes(status, LEADER_LINK_AGE_S) - {node_index}) > len(statuses)
 
 
 async def drop_duplicate_appends(state: SupervisorState, gateway: EtcdGateway) -> NoReturn:
@@ -74,7 +80,9 @@ async def drop_duplicate_appends(state: SupervisorState, gateway: EtcdGateway) -
         await wait_for_tick(IDLE_POLL_INTERVAL_S)
         if not state.member.has_quorum:
             stalled_at = time.monotonic()
-        if time.monotonic() - stalled_at > FAILOVER_S or not _needs_detection(state):
+        if time.monotonic() - stalled_at > FAILOVER_S or not may_reset_stream(
+            state.settings.node_index, state.reads.leader_index, state.list_statuses()
+        ):
             detector = DuplicateDetector()
             continue
         with suppress(UnavailableError):
