@@ -3,7 +3,7 @@
 import pytest
 
 from coframe.node.etcd.append_queue import DuplicateDetector, may_reset_stream
-from coframe.node.etcd.guard import Link, MemberState, MemberStatus
+from coframe.node.etcd.guard import Link, MemberStatus
 
 
 @pytest.mark.parametrize(
@@ -38,5 +38,5 @@ def test_only_appends_without_progress_reset_the_stream(leader, commits_per_poll
 )
 def test_member_that_the_leader_needs_resets_no_stream(timely_indices, node_index, expected):
     links = tuple(Link(route=(), port="open", timely_ms=60_000 * (index in timely_indices)) for index in range(5))
-    leader = MemberStatus(state=MemberState.RUNNING, run_id="run", has_quorum=True, is_leader=True, links=links)
+    leader = MemberStatus(state="running", run_id="run", has_quorum=True, is_leader=True, links=links)
     assert may_reset_stream(node_index, 2, [None, None, leader, None, None]) == expected
