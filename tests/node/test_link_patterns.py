@@ -304,6 +304,12 @@ def test_the_leadership_moves_only_from_a_cut_link_to_a_stable_one():
     assert select_connecting_leader(0, statuses) is None
 
 
+def test_links_of_the_previous_node_set_move_no_leadership():
+    statuses = Network(3, {}).build_running_statuses(0)
+    statuses[1] = Network(5, {}).build_running_statuses(0)[1]
+    assert select_connecting_leader(0, statuses) is None
+
+
 def test_slow_reads_over_a_timely_link_do_not_complete_a_stalled_majority():
     """Node 3 leads. Region a lags behind a congested link, and a read of the distant node 4 is pending."""
     statuses = Network(5, {(near, far): SLOW for near in (0, 1) for far in (2, 3)}).build_running_statuses(3)

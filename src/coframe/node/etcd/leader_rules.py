@@ -82,7 +82,9 @@ def select_connecting_leader(leader_index: int, statuses: Statuses) -> int | Non
     """
     served, successors = list_timely_nodes(statuses[leader_index], LEADER_LINK_AGE_S), []
     for index in sorted(served):
-        if (status := statuses[index]) and status.has_quorum and not status.is_excluded:
+        if (status := statuses[index]) is None or len(status.links) != len(statuses):  # Of another node set.
+            continue
+        if status.has_quorum and not status.is_excluded:
             timely = list_timely_nodes(status, SUCCESSOR_LINK_AGE_S)
             stable = list_timely_nodes(status, STABLE_LINK_AGE_S)
             gained = [other for other in stable if not has_link(statuses, leader_index, other)]
