@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 1,000 sites and region a lost at peak, `overhead_s` was 57 s, and 107 s in a traced run of 0.5.0's code, against a limit of 7 to 14. With 18 sites, such a round took 2.9 times a healthy one.
+With 1,000 sites and region a lost at peak, `overhead_s` was 57 s, and 107 s in a traced run of 45c20cce, against a limit of 7 to 14. With 18 sites, such a round took 2.9 times a healthy one.
 We assumed that the standby repeats work: payloads that it fetches twice, or deltas that it evaluates twice.
 
 ## 1,000 sites: the trace

@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is the table from before the speed work. [A second one](closing-at-full-size.md) follows it.
+
 ## The question for separate machines
 
 With 400 `full` sites of 500 steps that load the nodes as daemons do, and five nodes in three regions: how far is a round from its limit, healthy and with the busiest region lost at peak? What do the sites and the nodes wait for?
