@@ -2,13 +2,13 @@
 
 This repeats [the first table](where-the-time-goes.md), whose method and limits apply. [The questions](faults-at-full-size.md#the-questions) were written before the runs.
 
-**A healthy round closes about 3 s sooner. A round without region a does not, and misses the 12 s.**
+**A healthy round closes 1 to 4 s sooner. A round without region a does not, and misses the 12 s.**
 
 ## The table
 
 One run of `time-split.toml` on **74fe7e58**, with the first table's seed, 400 sites and 500 steps. All 1,200 deltas were accepted, the checker was clean, and the live replay matched. [The full report](closing-at-full-size-report.md) has every table.
 
-The machines differ from the first run's. We made nodes of the five fastest of eleven, which lost at most 2.1 cores to other tenants. The sites trained a quarter faster, so **every round closed at its last receipt,**
+The machines differ from the first run's. We made nodes of the fastest in each region, out of eleven, and they lost at most 2.1 cores to other tenants. The sites trained a quarter faster, so **every round closed at its last receipt,**
 and the last site's whole audit counts in `overhead_s`. In the first run every round reached its deadline. So compare the ratios and the second row, and not the first.
 
 | Seconds | Round 1: healthy, cold | Round 2: healthy | Round 3: region a lost |

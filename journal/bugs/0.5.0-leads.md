@@ -4,19 +4,27 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Possible losses and wrong answers
 
-- One flipped bit in a single node's newest update, and a restart, made the round `round_lost` and deleted its intact report and deltas. Seen once, on 0.5.0. Losing the roster of the last ended round discards that round too; seen in a test.
 - The refusal of [a late forked key set](late-key-set-replaces-data-key.md) needs the nodes' confirmed log. Such a chain is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
 - `merge_chains` can lower the region threshold to 1 without `--allow-one-region`, if the outdated copy has one node and trial restores have raised its number.
 - `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
 - A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
-- A revert's fallback to an ancestor, and the recovery, do not compare the archive's markers. Backups accept a majority without a piece as absent.
+- A revert's fallback to an ancestor, and the recovery, do not compare the archive's markers.
 - In a pool of one region, an aborted round seems to charge earlier audit offenses.
-- `TorchWorldModel` checks neither shapes nor finiteness, so actions of width 1 would broadcast. A failing tuned export is only logged, so its file can stay old.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
-- In sampled logs, a `held_out` pattern that names a symbolic link with a wildcard matches nothing if the link's target is listed first. The site says so, and trains on those episodes.
+- A recovery that cannot recompute a lost update reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
+- Restored disks, and those of 0.5.0, may still serve sites the record of an abandoned round.
+- While a distant region is excluded, a forger that sends one byte of its answer gets `round_timeout` instead of an offense, up to the allowance of 16.
+- A node whose only error is a wrong export of its sum could get its partner named as wrong.
+- Once a site's logs grow, it scores the held-out originals again whose near copies it has trained on. Copying the directory of a site of 0.3.0 resets the file time that the check for renumbered episodes reads.
+- No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
 
 ## Possible outages
 
+- On overloaded cores, six forced elections left a healthy pool almost without a quorum for 24 s. Seen once; only a unit test covers the backoff that followed. The forced election and the stream reset never ran with etcd 3.5.
+- A stream is still reset if the leader answers no probe, although that leader may need the member.
+- Equally slow disks cause five times the traffic between regions. Seen. A region stayed excluded for over 80 s after its links were restored. Seen.
+- With two of three nodes paused, a command fails after 35 s, and names a silent connection instead of the quorum. With a region lost, `pool explain` takes 12 s, and enrolling 1,500 sites 32 s. Seen.
+- A site once logged "Fatal error on SSL protocol" and "Session is closed", without an effect on its rounds.
 - A reference delta whose pieces decode to another hash is never proven absent, so its round waits for a revocation and an abort.
 - A removal of nodes without room cannot be cancelled once the nodes drain, and its pending step never names the full disks. Seen once.
 - `replace-node`, killed during its revocation, cannot be repeated with the same output directory.
@@ -36,7 +44,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A revoked node key, with a member's key, can restart an adoption with headers. A reinstated site reads rounds that had open deltas without an approval.
 - An auditor has no manifest, so without `site.toml` it bypasses its proxy. `site apply --json` accepts a reissued reader without listing it.
 - A core worker that restarts every few seconds resets the overdue time. A publication of over 25 s is a stall, even early in the interval.
-- `pool reconcile` with read-only credentials fails on the root key's lock file during a recovery. Seen once.
 - A repeated `site join --data OTHER` with `sampling.source_weights` writes an invalid `site.toml`, with a clear error. Seen.
 - With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
 - `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.

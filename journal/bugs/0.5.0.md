@@ -25,7 +25,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | core 2 | fixed | [references-not-repaired](references-not-repaired.md) |
 | core 3 | fixed | [restore-drops-references](restore-drops-references.md) |
 | core 4 | fixed | [lagging-site-cannot-catch-up](lagging-site-cannot-catch-up.md) |
-| core 5 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| core 5 | fixed | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
 | core 6 | fixed | [outage-discards-share](outage-discards-share.md) |
 | core 7 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
 | core 8 | fixed | [recovery-discards-unreadable-round](recovery-discards-unreadable-round.md) |
@@ -42,7 +42,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | operator 8 | fixed | [invitation-from-before-upgrade](invitation-from-before-upgrade.md) |
 | operator 9 | fixed | [root-rotation-after-restore](root-rotation-after-restore.md) |
 | operator 10 | fixed | [grown-bundle-has-extra-file](grown-bundle-has-extra-file.md) |
-| records 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| records 1 | fixed in part | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
 | records 2 | fixed | [rollback-loses-open-round](rollback-loses-open-round.md) |
 | records 3 | fixed | [rollback-leaves-false-evidence](rollback-leaves-false-evidence.md) |
 | records 4 | fixed | [rollback-penalizes-answered-audit](rollback-penalizes-answered-audit.md) |
@@ -56,25 +56,25 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | limits 3 | fixed | [read-events-break-backups](read-events-break-backups.md) |
 | limits 4 | fixed in part | [joins-block-openings](joins-block-openings.md) |
 | follow-up 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |
-| follow-up 2 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| follow-up 2 | fixed | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
 | follow-up 3 | fixed | [trial-restore-revokes-keys](trial-restore-revokes-keys.md) |
 | follow-up 4 | fixed | [growth-releases-best-revision](growth-releases-best-revision.md) |
-| follow-up 5 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| follow-up 5 | fixed | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
 | follow-up 6 | fixed | [backup-skips-references](backup-skips-references.md) |
 | follow-up 7 | fixed | [named-indices-not-sampled](named-indices-not-sampled.md) |
 | follow-up 8 | fixed | [key-withdrawals-not-logged](key-withdrawals-not-logged.md) |
 | follow-up 9 | fixed | [abort-in-recovery](abort-in-recovery.md) |
 | follow-up 10 | fixed | [site-rotation-withholds-revision](site-rotation-withholds-revision.md) |
-| partial-faults 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
-| partial-faults 2 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
-| partial-faults 3 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
-| partial-faults 4 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
-| partial-faults 5 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
-| separate-machines 1 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
-| separate-machines 2 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
-| separate-machines 3 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
-| separate-machines 4 | open | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
-| separate-machines 5 | open | [margin-after-short-fault](margin-after-short-fault.md) |
+| partial-faults 1 | fixed in part | [etcd-rules-stop-majority](etcd-rules-stop-majority.md), [congested-link-holds-uploads](congested-link-holds-uploads.md) |
+| partial-faults 2 | fixed | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| partial-faults 3 | fixed in part | [restored-link-leaves-region-unavailable](restored-link-leaves-region-unavailable.md) |
+| partial-faults 4 | fixed | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| partial-faults 5 | fixed | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| separate-machines 1 | fixed in part | [etcd-rules-stop-majority](etcd-rules-stop-majority.md), [congested-link-holds-uploads](congested-link-holds-uploads.md) |
+| separate-machines 2 | fixed | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| separate-machines 3 | fixed in part | [restored-link-leaves-region-unavailable](restored-link-leaves-region-unavailable.md) |
+| separate-machines 4 | fixed | [slow-status-with-lost-region](slow-status-with-lost-region.md) |
+| separate-machines 5 | fixed in part | [margin-after-short-fault](margin-after-short-fault.md) |
 | site 1 | fixed | [stale-listing-blocks-training](stale-listing-blocks-training.md) |
 | site 2 | fixed | [renamed-named-episodes-trained-on](renamed-named-episodes-trained-on.md) |
 | site 3 | fixed | [long-bags-leave-one-episode-in-batch](long-bags-leave-one-episode-in-batch.md) |
@@ -132,7 +132,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | review 9 | fixed | [unloadable-round-has-no-deadline](unloadable-round-has-no-deadline.md) |
 | review 10 | fixed | [references-of-replaced-report](references-of-replaced-report.md) |
 | review 11 | fixed | [outage-discards-share](outage-discards-share.md) |
-| review 12 | open | [returning-node-delays-publication](returning-node-delays-publication.md) |
+| review 12 | fixed | [returning-node-delays-publication](returning-node-delays-publication.md) |
 | review 13 | fixed | [key-follower-is-unsupervised](key-follower-is-unsupervised.md) |
 | review 14 | fixed | [hung-worker-never-restarted](hung-worker-never-restarted.md) |
 | review 15 | fixed | [trust-lock-blocks-site](trust-lock-blocks-site.md) |
@@ -155,7 +155,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
-| known 3 | open | [disks-before-a-discontinuity](disks-before-a-discontinuity.md) |
+| known 3 | fixed in part | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
 | known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
 | known 5 | fixed | [forged-header-of-earlier-release](forged-header-of-earlier-release.md) |
 | known 6 | open | [small-pools-have-no-slack](small-pools-have-no-slack.md) |
@@ -174,10 +174,10 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
 | known 20 | fixed in part | [small-pool-regression](small-pool-regression.md) |
 | known 21 | open | [flipped-sign-or-swapped-arms](flipped-sign-or-swapped-arms.md) |
-| known 22 | open | [damage-without-checksum](damage-without-checksum.md) |
-| known 23 | open | [slow-episodes-in-another-unit](slow-episodes-in-another-unit.md) |
-| known 24 | open | [held-out-after-upgrade-from-0-3](held-out-after-upgrade-from-0-3.md) |
-| known 25 | open | [changed-copy-of-held-out-episode](changed-copy-of-held-out-episode.md) |
+| known 22 | fixed in part | [damage-without-checksum](damage-without-checksum.md) |
+| known 23 | fixed in part | [slow-episodes-in-another-unit](slow-episodes-in-another-unit.md) |
+| known 24 | fixed | [held-out-after-upgrade-from-0-3](held-out-after-upgrade-from-0-3.md) |
+| known 25 | fixed in part | [changed-copy-of-held-out-episode](changed-copy-of-held-out-episode.md) |
 | known 26 | open | [explain-thresholds](explain-thresholds.md) |
 | known 27 | open | [error-reports-miss-sites](error-reports-miss-sites.md) |
 | known 28 | fixed | [ready-without-certified-key](ready-without-certified-key.md) |
@@ -200,13 +200,13 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 45 | open | [adoption-after-two-restores](adoption-after-two-restores.md) |
 | known 46 | open | [slow-founder](slow-founder.md) |
 | known 47 | open | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
-| known 48 | open | [large-budgets](../large-budgets.md) |
+| known 48 | fixed in part | [large-budgets](../large-budgets.md) |
 | known 49 | open | [concurrent-working-copies](concurrent-working-copies.md) |
 | known 50 | fixed | [damaged-extract-fails-site-replay](damaged-extract-fails-site-replay.md), [wrong-refusal-gives-offense](wrong-refusal-gives-offense.md) |
 | known 51 | open | [two-regions-have-no-margin](two-regions-have-no-margin.md) |
 | known 52 | fixed | [logged-record-not-rebuilt](logged-record-not-rebuilt.md) |
 | known 53 | open | [queued-download-times-out](queued-download-times-out.md) |
-| known 54 | open | [etcd-rules-stop-majority](etcd-rules-stop-majority.md) |
+| known 54 | fixed in part | [congested-links](../congested-links.md) |
 | known 55 | open | [faulty-receivers](../faulty-receivers.md) |
 | known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |
 | known 57 | open | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
@@ -216,9 +216,9 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
 | known 62 | open | [large-budgets](../large-budgets.md) |
 | known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
-| known 64 | open | [data-centre-cost](../data-centre-cost.md) |
-| known 65 | open | [region-loss](../region-loss.md) |
-| known 66 | open | [headline](../headline.md) |
+| known 64 | open | [checking-node-gil](../checking-node-gil.md) |
+| known 65 | open | [standby-takeover](../standby-takeover.md) |
+| known 66 | fixed in part | [closing-at-full-size](../closing-at-full-size.md) |
 | known 67 | open | [eased-tests](eased-tests.md) |
 | known 68 | open | [kubernetes](../kubernetes.md) |
 | known 69 | fixed: `tests/test_known_issues.py` |  |
@@ -244,7 +244,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [join-without-log-answers-recovery](join-without-log-answers-recovery.md) |
 | A lead, or a find in or during a fix | fixed in part | [late-key-set-replaces-data-key](late-key-set-replaces-data-key.md) |
 | A lead, or a find in or during a fix | fixed | [letter-t-read-as-time](letter-t-read-as-time.md) |
-| A lead, or a find in or during a fix | open | [link-in-held-out-directory](link-in-held-out-directory.md) |
+| A lead, or a find in or during a fix | fixed | [link-in-held-out-directory](link-in-held-out-directory.md) |
 | A lead, or a find in or during a fix | fixed | [other-logs-change-stored-sides](other-logs-change-stored-sides.md) |
 | A lead, or a find in or during a fix | fixed | [read-only-administrator-hides-log](read-only-administrator-hides-log.md) |
 | A lead, or a find in or during a fix | fixed | [replacement-in-recovery-keeps-key](replacement-in-recovery-keeps-key.md) |
@@ -252,3 +252,24 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [uncertified-node-adopts-late-key-set](uncertified-node-adopts-late-key-set.md) |
 | A lead, or a find in or during a fix | fixed | [upgrade-check-passes-old-nodes](upgrade-check-passes-old-nodes.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-discards-share](wrong-archive-discards-share.md) |
+| A lead, or a find in or during a fix | fixed | [awaited-administrator-advice](awaited-administrator-advice.md) |
+| A lead, or a find in or during a fix | fixed | [bypass-outlasts-distance](bypass-outlasts-distance.md) |
+| A lead, or a find in or during a fix | fixed | [closed-poll-logs-a-traceback](closed-poll-logs-a-traceback.md) |
+| A lead, or a find in or during a fix | fixed | [compacted-snapshot-blocks-dashboard](compacted-snapshot-blocks-dashboard.md) |
+| A lead, or a find in or during a fix | fixed | [election-counted-twice](election-counted-twice.md) |
+| A lead, or a find in or during a fix | fixed | [enable-switch-ends-episode](enable-switch-ends-episode.md) |
+| A lead, or a find in or during a fix | fixed | [fixture-enrollment-never-stored](fixture-enrollment-never-stored.md) |
+| A lead, or a find in or during a fix | fixed | [flipped-bit-discards-round](flipped-bit-discards-round.md) |
+| A lead, or a find in or during a fix | fixed | [founding-server-keeps-connection](founding-server-keeps-connection.md) |
+| A lead, or a find in or during a fix | fixed | [full-disk-blocks-recovery-step](full-disk-blocks-recovery-step.md) |
+| A lead, or a find in or during a fix | fixed | [near-copies-take-site-below-minimum](near-copies-take-site-below-minimum.md) |
+| A lead, or a find in or during a fix | fixed | [one-step-sample-fails-to-score](one-step-sample-fails-to-score.md) |
+| A lead, or a find in or during a fix | fixed | [reconcile-locks-root-key](reconcile-locks-root-key.md) |
+| A lead, or a find in or during a fix | open | [slow-disks-exclude-region](slow-disks-exclude-region.md) |
+| A lead, or a find in or during a fix | fixed | [status-exits-before-its-witness](status-exits-before-its-witness.md) |
+| A lead, or a find in or during a fix | fixed | [stream-reset-stalls-bare-majority](stream-reset-stalls-bare-majority.md) |
+| A lead, or a find in or during a fix | fixed | [survivor-keeps-stale-index](survivor-keeps-stale-index.md) |
+| A lead, or a find in or during a fix | fixed | [torch-check-breaks-graph-capture](torch-check-breaks-graph-capture.md) |
+| A lead, or a find in or during a fix | fixed | [torch-module-accepts-wrong-actions](torch-module-accepts-wrong-actions.md) |
+| A lead, or a find in or during a fix | fixed | [tuned-export-stays-old](tuned-export-stays-old.md) |
+| A lead, or a find in or during a fix | fixed | [whole-sums-skip-lost-sites](whole-sums-skip-lost-sites.md) |
