@@ -7,3 +7,5 @@
 **Cause.** Bytes that wait for a peer's disk count as a link's backlog, while the third region's measurement touches no disk.
 
 **Open.** `experiments/undelivered_backlog.patch` only changed which region was excluded.
+
+**Test.** The expected failure `tests/storage/blobs/test_bypassed_regions.py::test_bytes_that_wait_for_a_disk_are_no_congestion` shows only the false backlog, not the exclusion. That patch passes it, and so it is no proof of a fix.
