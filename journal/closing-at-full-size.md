@@ -101,6 +101,7 @@ That is within twice the limit, but **the two runs do not compare:** [the first 
 | Twice the limit with 1,000 sites | 1.4 times, once | The downloads cost etcd its quorum for 6 s. A standby with 3 cores still falls behind. |
 | 1.5 times a healthy round with 18 sites | About 2.9, unchanged | [The election alone takes half of a healthy round.](standby-takeover.md#18-sites) |
 | 0.75 of 0.4.0 in one data centre | 1.28 | [The CPU time alone exceeds the goal.](checking-node-gil.md) |
+| A live replay within twice its limit | 1.3 to 2.9 times, [extrapolated](faults-at-full-size.md#replay) | The limit itself is known only within a factor of 1.6. |
 | A `large` node within 8 GB | Calculated, not measured | [A copy now streams to the disk.](large-budgets.md) |
 
 After a loss, **the uploads still wait for the one remaining link:** a site spends a sixth of its time waiting for nodes. Sending one copy across it instead of two gained nothing measurable in `ack_p99_s`.

@@ -13,6 +13,8 @@ Each node paused leaders, removed voters and founded clusters on its own view of
 
 **Tests.** `tests/node/test_link_patterns.py`, and on real processes `tests/node/cluster/test_faulty_links.py`. The copy `benchmarks/cases/etcd/cut_link_then_crash.py` no longer requires that the leadership stays.
 
+`slow_region_overruns_interval.py` exits 0 after eight congested rounds of 19 to 37 s, none skipped. Its control failed its setup once, at a load of about 50, because the reference round took 37 s.
+
 **Open.** Its variant `--pause`, in which the excluded node returns only after the second loss, [cannot be recovered safely](../etcd-rules.md#exceptions). It keeps an expected failure.
 
 **Cost.** An idle supervisor sends two small requests a second to each other node. With one cut link the leader may be the remote node, so writes are slower. A founding across a cut link waits 3 s for the probes.

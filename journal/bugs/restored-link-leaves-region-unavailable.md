@@ -27,6 +27,7 @@ The report's script, one run each, on five cores of a machine at a load of 30 to
 **That misses the goal of 10 s.** Shorter copies of the two trials took 7.6 and 5.9 s. In the 14.9 s, the first reset came only after 10 s, and we did not find out why.
 On the later 0f346b34, at a load of about 50, the script exited 0 (13.3 and 14.1 s), **but its control exited 1:** two plain cuts took 5.4 and 22.4 s.
 On separate machines with 400 sites, and before the reset replaced the orderly close, a flapping region returned in 0.5 to 3 s, and a lost one in 5 and 10 s.
+With the reset, [one node took 33 s](../faults-at-full-size.md#results) after its links had carried 28 Mbit/s under load.
 
 Each reset starts another probe, so a member gains only about 1 MB in 1.5 to 3 s. A lead: the leader's supervisor sees the probe state in `/debug/vars`, and could reset the stream before any queue forms, without the slow link.
 
