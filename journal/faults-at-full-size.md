@@ -51,7 +51,7 @@ The first run showed that a region's exclusion lapsed during an election, and th
 | A flapping region's `overhead_s` within 2 s of it | Met: 13.3 against 12.7, and 6.5 against 11.1 |
 | At most 4 s without a quorum | Met in these two runs, but [not on one machine](etcd-rules.md#results) |
 | `ack_p99_s` of 12, and 5% of failed requests | **Missed at the peak, also for the lost region.** Every payload then crosses the one link of 500 Mbit/s. The tester's lost region had been gone since the previous round. |
-| A return within 10 s | Lost nodes took 2 to 10 s. **After 28 Mbit/s at the peak, one node took 33 s,** and had reset its append stream 56 times in that round. |
+| A return within 10 s | Lost nodes took 3 to 10 s. **After 28 Mbit/s at the peak, one node took 33 s,** and had reset its append stream 56 times in that round. |
 | `pool status` in 1.5 s, and 3 s with a region lost | From a client machine in region b that also ran sites, in the second run: a median of 1.4 s without a fault (at most 2.9), and 1.9 to 2.8 s with region a lost. Under the other faults at most 4.5 s. None of 100 failed. |
 
 The failed requests include polls that a site cancels when it changes its node: about 40% of them in the first run's lost round.
