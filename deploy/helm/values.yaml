@@ -13,6 +13,9 @@ tolerations: []
 nodes:
   count: 0
   firstIndex: 0
+  # If this namespace has several releases with the pool's nodes: all their names, in the same order in each.
+  # Their nodes then avoid each other's machines, and share the first release's disruption budget.
+  releases: []
   # The first of the five ports, as in the `hosts` of `coframe pool init`.
   port: 7400
   # Each node gets the Service RELEASE-node-INDEX. Its host in `pool init` must resolve to it, also for the node itself.

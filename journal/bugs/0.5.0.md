@@ -107,8 +107,8 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | dependencies 8 | fixed | [aws-variables-refused](aws-variables-refused.md) |
 | dependencies 9 | fixed | [directory-marker-as-log](directory-marker-as-log.md) |
 | dependencies 10 | fixed | [rosbags-lower-bound](rosbags-lower-bound.md) |
-| dependencies 11 | open | [chart-regions](chart-regions.md) |
-| dependencies 12 | open | [chart-rolling-update](chart-rolling-update.md) |
+| dependencies 11 | fixed | [chart-regions](chart-regions.md) |
+| dependencies 12 | fixed | [chart-rolling-update](chart-rolling-update.md) |
 | pilot 1 | fixed in part | [round-waits-for-revoked-site](round-waits-for-revoked-site.md) |
 | pilot 2 | fixed | [unit-advice-wrong-factor](unit-advice-wrong-factor.md) |
 | pilot 3 | fixed | [growth-explained-as-conversion](growth-explained-as-conversion.md) |
@@ -205,7 +205,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 50 | fixed | [damaged-extract-fails-site-replay](damaged-extract-fails-site-replay.md), [wrong-refusal-gives-offense](wrong-refusal-gives-offense.md) |
 | known 51 | open | [two-regions-have-no-margin](two-regions-have-no-margin.md) |
 | known 52 | fixed | [logged-record-not-rebuilt](logged-record-not-rebuilt.md) |
-| known 53 | open | [queued-download-times-out](queued-download-times-out.md) |
+| known 53 | only in releases before 0.4.0 | [queued-download-times-out](queued-download-times-out.md) |
 | known 54 | fixed in part | [congested-links](../congested-links.md) |
 | known 55 | open | [faulty-receivers](../faulty-receivers.md) |
 | known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |

@@ -15,4 +15,5 @@ With nginx 1.31 in front of the download handler and the queue full for 70 s, th
 
 **Cost.** A queued download stays on its node, even if another is idle. Behind a proxy it loses its position every 3 s, so it waits for as long as direct clients keep the queue longer than that.
 
-**Still open.** A node of 0.3.0 sends neither reply, and a client of an earlier release asks for no queue timeout. Such a client cannot tell the queue from a hung node, and no change to this release reaches those programs. The expected failure is `tests/site/test_transport.py::test_download_waits_in_a_queue_that_sends_no_interim_replies`.
+**Programs of 0.3.0** (`known 53` of 0.5.0). A node of 0.3.0 sends neither reply, and its client asks for no queue timeout. Since 0.5.0, no program talks to those. Every supported node sends one of the two replies, so a silent node does hang, and the timeout is right.
+The expected failure, whose mock was such a silent node, is deleted. Nothing else changed.

@@ -44,6 +44,17 @@ def render_documented_release(name: str, *settings: str) -> dict[tuple[str, str]
     return {(item["kind"], item["metadata"]["name"]): item for item in YAML(typ="safe").load_all(result.stdout)}
 
 
+def select_pod_indices(selector: dict, pods: list[dict]) -> list[int]:
+    expressions = selector.get("matchExpressions", [])
+    assert all(item["operator"] == "In" for item in expressions)
+    return [
+        index
+        for index, labels in enumerate(pod["metadata"]["labels"] for pod in pods)
+        if selector["matchLabels"].items() <= labels.items()
+        and all(labels[item["key"]] in item["values"] for item in expressions)
+    ]
+
+
 class LocalPod:
     """``directory`` stands for the root of the containers' file system."""
 
@@ -80,7 +91,8 @@ class LocalPod:
 def test_each_node_of_a_region_has_a_service_with_its_five_ports():
     objects = render_documented_release("east")
     nodes, budget = objects["StatefulSet", "east-node"]["spec"], objects["PodDisruptionBudget", "east-node"]["spec"]
-    assert (nodes["ordinals"]["start"], nodes["replicas"], budget["selector"]) == (2, 2, nodes["selector"])
+    assert (nodes["ordinals"]["start"], nodes["replicas"]) == (2, 2)
+    assert select_pod_indices(budget["selector"], [nodes["template"]]) == [0]
     ports = {item["name"]: item["containerPort"] for item in nodes["template"]["spec"]["containers"][0]["ports"]}
     assert sorted(ports.values()) == list(range(7400, 7405))
     assert [name for kind, name in objects if kind == "Service"] == ["east-node-2", "east-node-3"]
@@ -91,20 +103,22 @@ def test_each_node_of_a_region_has_a_service_with_its_five_ports():
     assert YAML(typ="safe").load(CHART / "Chart.yaml")["appVersion"] == RELEASE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chart-regions: the anti-affinity covers one release")
-def test_nodes_0_and_3_of_one_region_avoid_each_others_machine():
-    first, second = (
-        next(item for item in YAML(typ="safe").load_all(result.stdout) if item["kind"] == "StatefulSet")["spec"][
-            "template"
-        ]
-        for index in (0, 3)
-        if (result := run_template(f"eu-{index}", str(CHART), f"--set=image=x,nodes.count=1,nodes.firstIndex={index}"))
-    )
-    (rule,) = first["spec"]["affinity"]["podAntiAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"]
-    assert rule["labelSelector"]["matchLabels"].items() <= second["metadata"]["labels"].items()
+def test_nodes_0_and_3_of_one_region_avoid_each_others_machine_and_share_one_budget():
+    def render_release(name: str, index: int, *settings: str) -> list[dict]:
+        values = ",".join(("image=x,nodes.count=1", f"nodes.firstIndex={index}", *settings))
+        return list(YAML(typ="safe").load_all(run_template(name, str(CHART), f"--set={values}").stdout))
+
+    objects = [item for index in (0, 3) for item in render_release(f"eu-{index}", index, "nodes.releases={eu-0,eu-3}")]
+    objects += render_release("other-pool", 0)
+    pods = [item["spec"]["template"] for item in objects if item["kind"] == "StatefulSet"]
+    budgets = [item["spec"]["selector"] for item in objects if item["kind"] == "PodDisruptionBudget"]
+    rules = [
+        pod["spec"]["affinity"]["podAntiAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"] for pod in pods
+    ]
+    assert [select_pod_indices(rule["labelSelector"], pods) for (rule,) in rules] == [[0, 1], [0, 1], [2]]
+    assert [select_pod_indices(selector, pods) for selector in budgets] == [[0, 1], [2]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chart-rolling-update: it ignores a node that is down")
 def test_update_restarts_no_node_while_another_is_down():
     """Under ``Parallel``, a rolling update waits only for the pods with higher ordinals."""
     nodes = render_documented_release("east")["StatefulSet", "east-node"]["spec"]
@@ -117,6 +131,7 @@ def test_update_restarts_no_node_while_another_is_down():
         ("image=x", "set nodes.count or site.enabled"),
         ("nodes.count=1", "set image"),
         ("image=x,nodes.count=8", "count"),
+        ("image=x,nodes.count=1,nodes.releases={other}", "nodes.releases must include this release"),
         ("image=x,nodes.cuont=1", "cuont"),
         ("image=x,site.enabled=true,site.invitationSecret=x", "set site.logClaims or site.logUrls"),
         ("image=x,site.enabled=true,site.logClaims={x}", "set site.invitationSecret"),

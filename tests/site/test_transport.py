@@ -458,22 +458,6 @@ async def test_lasting_rate_limit_is_no_difference_of_a_replay(credentials):
             await client.connection.run_operation(refuse_request)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="queued-download-times-out: it looks like a hang")
-async def test_download_waits_in_a_queue_that_sends_no_interim_replies(pool, nodes, credentials):
-    async def queue_download(name, _request):
-        nonlocal request_count
-        if name == "request":
-            request_count += 1
-            await wait_until(lambda: request_count > 2)  # Another member's downloads outlast two attempts.
-
-    request_count = 0
-    for node in nodes:
-        node.on_point = queue_download
-    async with PoolClient(credentials, ClientOptions(retry_timeout_s=1e-6)) as client:
-        client.connection.idle_timeout_s = 0.1
-        assert await client.download_blob(pool.add_blob(DATA[:100])) == DATA[:100]
-
-
 @pytest.mark.parametrize(("node_count", "expected_count"), [(1, 1), (3, BALANCED_ATTEMPT_COUNT)])
 async def test_refusal_behind_a_load_balancer_needs_several_connections(nodes, credentials, node_count, expected_count):
     transports = []

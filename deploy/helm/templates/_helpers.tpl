@@ -5,6 +5,15 @@ app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
+{{/* Takes the names of releases. Selects the pods of their nodes. */}}
+{{- define "coframe.nodeSelector" -}}
+matchLabels:
+  app.kubernetes.io/name: coframe
+  app.kubernetes.io/component: node
+matchExpressions:
+  - {key: app.kubernetes.io/instance, operator: In, values: {{ toJson . }}}
+{{- end }}
+
 {{- define "coframe.pod" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false

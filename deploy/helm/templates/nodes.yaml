@@ -4,6 +4,11 @@
 {{- if .Values.nodes.count }}
 {{- $nodes := .Values.nodes }}
 {{- $labels := include "coframe.labels" (list . "node") }}
+{{- $releases := $nodes.releases | default (list .Release.Name) }}
+{{- if not (has .Release.Name $releases) }}
+{{- fail (printf "nodes.releases must include this release, %s" .Release.Name) }}
+{{- end }}
+{{- $selector := include "coframe.nodeSelector" $releases }}
 {{- $portNames := list "api" "blobs" "control" "supervisor" "raft" }}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -13,8 +18,10 @@ metadata:
 spec:
   replicas: {{ $nodes.count }}
   ordinals: {start: {{ $nodes.firstIndex }}}
-  # No node is ready before the others run. An update still replaces one at a time.
+  # No node is ready before the others run.
   podManagementPolicy: Parallel
+  # A rolling update would delete a pod while a node of any region is down.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
@@ -29,8 +36,7 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {{- $labels | nindent 18 }}
+              labelSelector: {{- $selector | nindent 16 }}
       volumes: [{name: temporary, emptyDir: {}}]
       initContainers:
         # A node directory holds the genesis weights, which exceed a Secret's 1 MiB.
@@ -53,6 +59,8 @@ spec:
           {{- include "coframe.container" . | nindent 10 }}
   volumeClaimTemplates:
     - {{- include "coframe.claim" (list . $nodes.storage) | nindent 6 }}
+{{- /* A pod that two budgets select cannot be evicted. */}}
+{{- if eq .Release.Name (first $releases) }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -61,8 +69,8 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   maxUnavailable: 1
-  selector:
-    matchLabels: {{- $labels | nindent 6 }}
+  selector: {{- $selector | nindent 4 }}
+{{- end }}
 {{- range $index := untilStep (int $nodes.firstIndex) (int (add $nodes.firstIndex $nodes.count)) 1 }}
 ---
 apiVersion: v1
