@@ -12,7 +12,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - In a pool of one region, an aborted round seems to charge earlier audit offenses.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
 - A recovery that cannot recompute a lost update reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
-- Restored disks, and those of 0.5.0, may still serve sites the record of an abandoned round.
 - While a distant region is excluded, a forger that sends one byte of its answer gets `round_timeout` instead of an offense, up to the allowance of 16.
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Once a site's logs grow, it scores the held-out originals again whose near copies it has trained on. Copying the directory of a site of 0.3.0 resets the file time that the check for renumbered episodes reads.

@@ -155,7 +155,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
-| known 3 | fixed in part | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
+| known 3 | fixed | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
 | known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
 | known 5 | fixed | [forged-header-of-earlier-release](forged-header-of-earlier-release.md) |
 | known 6 | open | [small-pools-have-no-slack](small-pools-have-no-slack.md) |
@@ -230,6 +230,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 75 | open | [changed-tests-0.5.0](../changed-tests-0.5.0.md) |
 | known 76 | open | [case-scripts](../case-scripts.md) |
 | known 77 | open |  |
+| A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
 | A lead, or a find in or during a fix | open | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |

@@ -9,8 +9,11 @@ The nodes return to earlier disks and wait for the administrator, whose command 
 
 **Fix.** A discontinuity's entry sets `unstored_index` too. `pool reconcile` stores that entry anyway, so it waits no longer than before.
 
-**Open.** The head that the discontinuity names is final at once, so that a pool without sites can serve it. If it was pending, a rollback before any command or site has stored the entry loses it.
-Read-only credentials acknowledge from memory, as [for an enrollment](enrollment-missing-from-log.md).
+**The second half.** The head that the discontinuity names was final at once, so that a pool without sites can serve it. If it had been pending, a rollback before any command had stored the entry lost it.
+It now stays pending, and the write that clears `unstored_index` makes it final. A recovery that adopts such a log from a site waits for the same acknowledgment.
+A site's acknowledgment does not suffice, since earlier disks may not know that site. Only [one directory of each administrator](enrollment-missing-from-log.md) acknowledges.
+
+**Cost.** One more exchange in `pool reconcile --abandon-sites`. After a discontinuity through the HTTP API with a pending head, the chain's reads are `unavailable` until any `coframe pool` command has run.
 
 **Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_discontinuity_that_no_administrator_has_stored_starts_no_second_chain` forks without the fix.
-`test_pending_head_that_an_unstored_discontinuity_names_outlives_a_rollback` is the expected failure for the open part.
+`test_pending_head_that_an_unstored_discontinuity_names_is_not_final`, earlier an expected failure, loses the head without the second half.

@@ -24,7 +24,7 @@ from coframe.protocol.api import JoinRequest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport
 from coframe.storage.blobs.fetching import LostPiecesError
@@ -33,7 +33,7 @@ from tests.deterministic.evaluation import ALIGNED_TAG, WEIGHT_COUNT
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import Process
 from tests.deterministic.metadata import SimulatedMetadataStore
-from tests.deterministic.nodes import get_signer
+from tests.deterministic.nodes import get_key, get_signer
 from tests.deterministic.recovery.disks import change_disks, start_nodes, stop_nodes, take_snapshot
 from tests.deterministic.recovery.scenario import DiskLoss, RecoveryScenario
 from tests.deterministic.recovery.schedule import SHORT_SILENCE, RecoverySchedule
@@ -513,12 +513,25 @@ class Script(RecoverySchedule):
             await asyncio.sleep(1)
         if is_stored:
             await self._start_command(PoolClient.get_member)
+        assert (self._checker.final_revision_number == self._checker.discontinuities[0].revision) == is_stored
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         self._start_command(self._wait_for_service)
         for site in self._sites:  # The first two sites get 5 s to resume the pool without the third.
             site.start()
             await asyncio.sleep(5)
         await self.wait_until(lambda: self._checker.state.is_serving)
+
+    async def read_the_round_of_a_restored_backup(self) -> None:
+        """The restore has not compared the log of the second administrator, who may have made a discontinuity."""
+        second = Member("second", Role.ADMINISTRATOR, get_key("second").public_key)
+        await self._start_command(partial(PoolClient.put_members, members=[second]))
+        await self.publish_revisions(count=2)
+        self.restart_nodes(DiskLoss.RESTORE, take_snapshot(self._pool))
+        for site in self._sites:
+            site.stop()
+        await asyncio.sleep(2)
+        reading = self._reader.start_task(create_client(self._pool, "site0").get_round())
+        assert not await poll_until(reading.done, 5)
 
     async def _revoke_first_sites(self, client: PoolClient) -> None:
         await client.request("POST", "/v1/admin/revocations", object, ["site0", "site1"])
@@ -751,10 +764,13 @@ def test_pending_head_that_a_stored_discontinuity_names_outlives_a_rollback():
         run_script(partial(Script.roll_back_before_a_discontinuity_that_names_a_pending_head, is_stored=True))
 
 
-@pytest.mark.xfail(strict=True, raises=LossError, reason="discontinuity-missing-from-log: its head is final at once")
-def test_pending_head_that_an_unstored_discontinuity_names_outlives_a_rollback():
+def test_pending_head_that_an_unstored_discontinuity_names_is_not_final():
     with replace_attributes(SHORT_SILENCE):
         run_script(partial(Script.roll_back_before_a_discontinuity_that_names_a_pending_head, is_stored=False))
+
+
+def test_restored_pool_serves_no_site_a_round_record_that_a_discontinuity_may_have_abandoned():
+    run_script(Script.read_the_round_of_a_restored_backup)
 
 
 @pytest.mark.parametrize("outage_s", [3000, 3700])

@@ -17,9 +17,11 @@ from coframe.cli.client import run_with_log
 from coframe.cli.output import print_json
 from coframe.client.credentials import load_credentials
 from coframe.client.transport import PoolClient
+from coframe.client.witness import store_log
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.recovery.status import describe_recovery
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.members import Role
 from coframe.protocol.recovery import RecoveryStatus
 from coframe.protocol.signatures import Signer
 from coframe.protocol.trust import TRUST_PATH
@@ -79,8 +81,10 @@ def reconcile_pool(
                 "and repeat any recent revocation that `coframe pool members` does not show.",
                 err=True,
             )
-            while (status := await fetch_recovery_status(client)).state == "recovering":
+            while (await fetch_recovery_status(client)).state == "recovering":
                 await asyncio.sleep(POLL_INTERVAL_S)
+            await store_log(client, credentials, Role.ADMINISTRATOR)  # The nodes withhold a pending head until then.
+            status = await fetch_recovery_status(client)
         if root_key_path.exists():  # One certified node suffices to resume.
             await certify_nodes(client)
         last_round = (await client.get_settings()).last_round

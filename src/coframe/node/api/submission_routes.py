@@ -13,7 +13,7 @@ from coframe.node.transfers import AnswerProgress
 from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Commitment, RoundResult
 from coframe.protocol.signatures import Signed
 
@@ -23,7 +23,7 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
     await call.wait_until(lambda: view.state.round_number > after)
-    if not member.is_reader and may_predate_discontinuity(call.context.ledger.log.state):
+    if member.role is Role.SITE and may_predate_discontinuity(call.context.ledger.log.state, view.state):
         raise RecoveringError  # A site that adopted an abandoned record would ignore the rounds with lower numbers.
     record, phase = view.state.record, view.state.phase
     if record is None:

@@ -37,6 +37,10 @@ class LogTail(Message, frozen=True):
             return replace(tail, snapshot_index=entry.index, snapshot_size=size, later_size=0)
         return replace(tail, later_size=self.later_size + size)
 
+    def keeps_revision(self, number: int) -> bool:
+        """Return whether the newest discontinuity names revision ``number``, which only a later one can replace."""
+        return bool(self.discontinuities) and self.discontinuities[-1].message.revision == number
+
     def is_behind(self, position: tuple[Epoch, int]) -> bool:
         return self.epoch is None or (self.epoch, self.index) < position
 
@@ -107,7 +111,12 @@ class LogState(Message, frozen=True):
         return replace(updated, final_revision=self.pending.number, pending=None)
 
     def mark_stored(self, index: int) -> "LogState":
-        return replace(self, unstored_index=UNSET) if self.unstored_index and self.unstored_index <= index else self
+        """A pending head that the root key has kept becomes final once its discontinuity is stored."""
+        if not self.unstored_index or index < self.unstored_index:
+            return self
+        if self.is_serving and self.pending is not None and self.tail.keeps_revision(self.pending.number):
+            return replace(self, unstored_index=UNSET, final_revision=self.pending.number, pending=None)
+        return replace(self, unstored_index=UNSET)
 
     def skip_sequence(self) -> "LogState":
         """Outrank the copies in workers that outlive a return to older disks. No safety rests on the clock."""

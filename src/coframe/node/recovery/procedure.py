@@ -253,7 +253,7 @@ class Recovery:
         is_final = head.number <= final_revision or head.number in replayed.final_revisions
         is_final |= round_state.round_number > head.round_number or state.tail.epoch is None
         is_final |= head.version < FIRST_LOGGED_VERSION
-        is_final |= any(item.message.revision_hash == hash_message(head) for item in updated.tail.discontinuities)
+        is_final |= updated.tail.keeps_revision(head.number) and updated.unstored_index is UNSET
         # Sites that are all revoked by now may have made the head final. Their appointment began an era.
         had_sites = state.tail.epoch is not None and state.tail.epoch.era > 0
         had_sites |= any(change.witnesses.names for change in await self._log.read_witnesses(state))

@@ -3,13 +3,11 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec import UNSET
-
 from coframe.node.recovery.inputs import read_held_revocations
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.mode import RecoveryPlan
 from coframe.node.recovery.replies import WitnessReply
-from coframe.node.recovery.silence import is_contact_expired
+from coframe.node.recovery.silence import get_contact_ms, is_contact_expired
 from coframe.node.state.enrollments import Enrollments
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.members import Member, Role
@@ -79,6 +77,5 @@ class PromiseCounter:
 async def read_promise_counter(metadata: MetadataStore, ledger: Ledger, state: LogState) -> PromiseCounter:
     changes, members = await ledger.log.read_witnesses(state), await ledger.list_members()
     enrollments, held_revocations = await ledger.enrollments.read_enrollments(), await read_held_revocations(metadata)
-    # Release 0.5.0 stored no contact. Its newest opening precedes the restart of the upgrade, and so is as safe.
-    contact_ms = (await ledger.get_state()).opened_at_ms if state.contact_ms is UNSET else state.contact_ms
+    contact_ms = get_contact_ms(state, await ledger.get_state())
     return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations, contact_ms)

@@ -9,6 +9,7 @@ from msgspec import UNSET
 
 from coframe.node.recovery.log_state import LogState
 from coframe.node.recovery.replies import REWRITE_INTERVAL_S
+from coframe.node.state.ledger import RoundState
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.clock import format_time, get_unix_time_ms
 
@@ -22,8 +23,13 @@ def is_contact_expired(contact_ms: int) -> bool:
     return abs(get_unix_time_ms() - contact_ms) > CONTACT_LIFETIME_MS
 
 
-def may_predate_discontinuity(state: LogState) -> bool:
-    return not state.is_serving and state.contact_ms is not UNSET and is_contact_expired(state.contact_ms)
+def get_contact_ms(state: LogState, round_state: RoundState) -> int:
+    """Release 0.5.0 and a restore store no contact. The newest opening precedes their start, and so is as safe."""
+    return round_state.opened_at_ms if state.contact_ms is UNSET else state.contact_ms
+
+
+def may_predate_discontinuity(state: LogState, round_state: RoundState) -> bool:
+    return not state.is_serving and is_contact_expired(get_contact_ms(state, round_state))
 
 
 def require_silence(state: LogState) -> None:
