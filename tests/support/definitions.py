@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from coframe.aggregation.definition import PoolDefinition
 from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, ReviewPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
@@ -49,10 +50,12 @@ def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
     )
 
 
-def create_short_definition(quorum: int) -> PoolDefinition:
+def create_short_definition(quorum: int, format_version: int = FORMAT_VERSION) -> PoolDefinition:
     """Return the genesis of the default recipe, with 4 local steps and no gate limits."""
     rounds = RoundPolicy(quorum, interval_ms=0, deadline_ms=300_000, extension_ms=0)
-    definition = create_pool_definition(MODEL, Recipe(), rounds, 1, cache_directory=get_cache_directory())
+    definition = create_pool_definition(
+        MODEL, Recipe(), rounds, 1, cache_directory=get_cache_directory(), format_version=format_version
+    )
     recipe = replace(definition.config.recipe, local_steps=4)
     config = replace(definition.config, recipe=recipe, gates=remove_gate_limits(definition.config.gates))
     return dataclasses.replace(definition, config=config)
