@@ -53,7 +53,8 @@ class Operator:
     """Runs each command as a process, with the steps that the manual has after it."""
 
     def __init__(self, pool: KeyPool) -> None:
-        self.pool, self.directory, self.copy_directory = pool, pool.directory, pool.directory
+        self.pool, self.directory, self.root_key_path = pool, pool.directory, pool.root_key_path
+        self.offline_directory: Path | None = None
         self.cluster, self.root_directory = pool.cluster, pool.directory.parent
         self._output_directories = (self.root_directory / f"output-{index}" for index in itertools.count())
         self._hidden_widths = itertools.count(MODEL.hidden_width + 64, 64)
@@ -64,7 +65,7 @@ class Operator:
             env=os.environ
             | {
                 "COFRAME_CREDENTIALS": str(self.directory / "admin"),
-                "COFRAME_ROOT_KEY": str(self.copy_directory / "admin/root-key.json"),
+                "COFRAME_ROOT_KEY": str(self.root_key_path),
             },
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
@@ -90,7 +91,7 @@ class Operator:
         replacement = "replace-node", self.directory, index, "-o", output_directory
         arguments = {
             "backup": ("backup", backup_directory),
-            "restore": ("restore", backup_directory, self.copy_directory, "-o", output_directory),
+            "restore": ("restore", backup_directory, self.offline_directory or self.directory, "-o", output_directory),
             "grow-model": ("grow-model", f"--set=model.hidden_width={next(self._hidden_widths)}", "--force"),
             "revert": ("revert", 1),
             "replace-node": replacement,
@@ -99,10 +100,10 @@ class Operator:
         }.get(name, (name,))
         if name == "restore":
             await self.cluster.stop()
-            if self.copy_directory != self.directory:  # The manual asks for the latest ``admin/``.
+            if self.offline_directory:  # The manual asks for the latest ``admin/``.
                 ignore = shutil.ignore_patterns("root-key*")
                 shutil.copytree(
-                    self.directory / "admin", self.copy_directory / "admin", ignore=ignore, dirs_exist_ok=True
+                    self.directory / "admin", self.offline_directory / "admin", ignore=ignore, dirs_exist_ok=True
                 )
         try:
             await self.run_program("pool", *arguments)
@@ -112,8 +113,6 @@ class Operator:
                 await self._start_cluster()
             return False
         if name == "restore":
-            if self.copy_directory == self.directory:
-                self.copy_directory = output_directory
             self.directory = output_directory
             await self._start_cluster()
             await self.run_program("pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60)
@@ -170,7 +169,8 @@ async def test_pool_publishes_and_replays_after_two_commands(tmp_path: Path, fir
         if random.Random(f"{first} {second} {root_key_copy}").random() < 0.5:
             hashes = await operator.publish_round()
         if root_key_copy == "offline":
-            operator.copy_directory = tmp_path / "offline"
+            operator.offline_directory = tmp_path / "offline"
+            operator.root_key_path = tmp_path / "offline/admin/root-key.json"
         if not await operator.run_command(second):
             assert root_key_copy == "offline" or (first, second) in EXPECTED_REFUSALS
 
