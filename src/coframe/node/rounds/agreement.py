@@ -11,7 +11,13 @@ class Vote(NamedTuple):
     node_index: int
     region: str
     plan_nodes: tuple[int, ...]  # Each of them has computed a part of the result.
+    attempt_number: int
     signed: SignedEnding
+
+    @property
+    def attempt(self) -> tuple[tuple[int, ...], int]:
+        """Only the votes of one attempt are from the same stripes."""
+        return self.plan_nodes, self.attempt_number
 
 
 class Tally:
@@ -52,11 +58,11 @@ class Tally:
 
     def list_proven_wrong_nodes(self) -> set[int]:
         """Return the nodes that computed another result alone, or from stripes that gave others the agreed one."""
-        correct_plans = {vote.plan_nodes for vote in self._list_correct_votes()}
+        correct_attempts = {vote.attempt for vote in self._list_correct_votes()}
         return {
             vote.node_index
             for vote in self._list_wrong_votes()
-            if len(vote.plan_nodes) == 1 or vote.plan_nodes in correct_plans
+            if len(vote.plan_nodes) == 1 or vote.attempt in correct_attempts
         }
 
     def list_suspects(self) -> set[int]:
@@ -71,8 +77,8 @@ class Tally:
         return wrong.union(*(nodes - correct or nodes for nodes in unexplained))
 
     def _list_wrong_plans(self) -> set[tuple[int, ...]]:
-        correct_plans = {vote.plan_nodes for vote in self._list_correct_votes()}
-        return {vote.plan_nodes for vote in self._list_wrong_votes()} - correct_plans
+        correct_attempts = {vote.attempt for vote in self._list_correct_votes()}
+        return {vote.plan_nodes for vote in self._list_wrong_votes() if vote.attempt not in correct_attempts}
 
 
 def _list_solo_nodes(votes: Iterable[Vote]) -> set[int]:

@@ -200,7 +200,7 @@ class ResultDirector:
                 logger.warning("result_failed", failed_node=node_index, round=plan.round_number, error=str(error))
             raise
         now = time.monotonic()
-        self._tally.add_vote(Vote(node_index, region, plan_nodes, reply.ending), reply.is_stored)
+        self._tally.add_vote(Vote(node_index, region, plan_nodes, reply.attempt_number, reply.ending), reply.is_stored)
         self._first_vote_at = min(self._first_vote_at, now)
         if self._tally.agreed_digest is not None and self._agreed_at > now:
             self._agreed_at = now

@@ -51,6 +51,7 @@ class ResultReply(Message, frozen=True):
     ending: SignedEnding
     is_stored: bool  # Whether the node has the report, the update and any snapshot. A full disk voids no result.
     node_indices: tuple[Count, ...]  # Of the plan that gave the result.
+    attempt_number: Count  # Likewise.
 
 
 class _RoundBlobs:
@@ -129,7 +130,8 @@ class ResultBuilder:
         return self._build_reply(plan, *await self._get_ending(plan))
 
     def _build_reply(self, plan: Plan, ending: RoundEnding, is_stored: bool) -> web.Response:
-        return build_reply(ResultReply(ending.sign(self._runtime.keys.signer), is_stored, plan.node_indices))
+        signed = ending.sign(self._runtime.keys.signer)
+        return build_reply(ResultReply(signed, is_stored, plan.node_indices, plan.attempt_number))
 
     def _join_attempt(self, requested: Plan) -> tuple[Plan, asyncio.Task[tuple[RoundEnding, bool]]]:
         """Start an attempt only if none is running or has succeeded.

@@ -1,0 +1,22 @@
+"""Which nodes the votes on a round's result prove wrong."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from coframe.node.rounds.agreement import Tally, Vote
+
+
+@pytest.mark.parametrize(("correct_attempt_number", "expected"), [(0, {2, 3}), (1, {3})])
+def test_only_the_same_attempt_of_a_plan_proves_a_node_wrong(correct_attempt_number, expected):
+    """Node 3 had a wrong sum in attempt 0, which it gave to node 2. It has rebuilt that sum for attempt 1."""
+    tally = Tally(2)
+    for node_index, region, plan_nodes, attempt_number, digest in (
+        (2, "b", (2, 3), 0, "wrong"),
+        (3, "b", (3,), 0, "wrong"),
+        (2, "b", (2,), 0, "right"),
+        (1, "a", (1,), 0, "right"),
+        (3, "b", (2, 3), correct_attempt_number, "right"),
+    ):
+        tally.add_vote(Vote(node_index, region, plan_nodes, attempt_number, Mock(digest=digest)), True)
+    assert tally.list_proven_wrong_nodes() == tally.list_wrong_nodes() == expected
