@@ -162,10 +162,10 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 7 | open | [memory-snapshots-skip-recovery](memory-snapshots-skip-recovery.md) |
 | known 8 | fixed | [margin-after-damage](margin-after-damage.md) |
 | known 9 | fixed | [rollback-drops-saved-deltas](rollback-drops-saved-deltas.md) |
-| known 10 | open | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
+| known 10 | open in part | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
 | known 11 | open | [trust-disk-loses-deltas](trust-disk-loses-deltas.md) |
 | known 12 | open | [host-omits-saved-delta](host-omits-saved-delta.md) |
-| known 13 | open | [restore-limits](restore-limits.md) |
+| known 13 | open in part | [restore-limits](restore-limits.md) |
 | known 14 | open | [audit-sampling](audit-sampling.md) |
 | known 15 | open | [audit-sampling](audit-sampling.md) |
 | known 16 | open | [group-limits](../group-limits.md) |

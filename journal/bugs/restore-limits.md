@@ -2,6 +2,11 @@
 
 **Since 0.5.0** the [pool log](../pool-log.md) replaces the mechanisms and tests below. Suspensions and key changes are in the log. Only weights of which no copy exists stay lost.
 
+**Since 0.6.0** (`known 13`) the [round copies](restore-loses-ended-rounds.md) also rebuild the best weights from the updates, and carry the withheld episodes and the newest events, read events included
+(`test_round_copies.py::test_restore_keeps_the_best_revision_the_events_and_the_open_round`). The events have a fixed 32 KiB, since their size would show a site who reads and enrolls.
+Still lost: all of these if no copies continue the backup; episodes and read events that are later than the last ended round; the events of one round beyond 32 KiB; and proposals.
+A copy of the episodes in the administrator's directory was not built: the administrator has the logs, and one command repeats the upload.
+
 **IDs:** cluster 6 and 7, model 26. **Found by:** a model that read the journal and the code.
 
 | Case | State |

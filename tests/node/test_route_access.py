@@ -31,6 +31,8 @@ WITNESS_ROUTES = {  # A revoked site may hold the newest log.
     "POST /v1/log/entries": MEMBERS,
     "POST /v1/recovery/revisions": MEMBERS,
     "PUT /v1/recovery/weights/{digest}": MEMBERS,
+    "GET /v1/recovery/rounds": SITES,
+    "PUT /v1/recovery/rounds/{round_number}": SITES,
 }
 RECOVERY_ROUTES = WITNESS_ROUTES | {
     "GET /v1/time": MEMBERS,
@@ -80,6 +82,9 @@ SERVING_ROUTES = {
     "POST /v1/rounds/{round_number}/proof": SITES,
     "GET /v1/rounds/{round_number}/extract": SITES,
     "GET /v1/rounds/{round_number}/open-report": SITES,
+    "GET /v1/rounds/{round_number}/copy": SITES,
+    "GET /v1/rounds/{round_number}/lost-blobs": SITES,
+    "PUT /v1/rounds/{round_number}/lost-blobs/{digest}": SITES,
     "PUT /v1/error-report": SITES,
     "PUT /v1/cosignature": AUDITORS,
     "GET /v1/status/error-reports": READERS,
@@ -107,6 +112,8 @@ HEAD_ROUTES = {"GET /v1/head", "GET /v1/revisions", "GET /v1/results"}
 INSTALLATION_ROUTES = {
     "POST /v1/recovery/revisions",
     "PUT /v1/recovery/weights/{digest}",
+    "GET /v1/recovery/rounds",
+    "PUT /v1/recovery/rounds/{round_number}",
     "GET /v1/admin/discontinuity",
 }
 RECOVERY_STATES = ("restored", "recovering", "resuming")

@@ -47,7 +47,11 @@ BODY = b" " * 1000 + b"{}"
 PAYLOAD = bytes(PAYLOAD_SIZE)
 PAYLOAD_PATH, ANSWER_PATH = "/v1/rounds/{round_number}/payload", "/v1/rounds/{round_number}/answers/{exchange_index}"
 WEIGHTS_PATH = RECOVERY_WEIGHTS_PATH + "/{digest}"
-BODILESS_PATHS = {"/v1/admin/rounds/{round_number}/abort"}  # It never reads a body, and replies at once.
+BODILESS_PATHS = {  # They reply at once. The last two read a body only for a round that the nodes have lost.
+    "/v1/admin/rounds/{round_number}/abort",
+    "/v1/recovery/rounds/{round_number}",
+    "/v1/rounds/{round_number}/lost-blobs/{digest}",
+}
 WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
 RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked]
 in_each_state = pytest.mark.parametrize("is_restored", [False, True], ids=["open_round", "restore"])

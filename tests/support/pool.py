@@ -157,6 +157,10 @@ class PoolFixture(AsyncExitStack):
         for witness in (self.witness, *(site.witness for site in self.sites.values())):
             witness.stop()
 
+    def remove_kept_rounds(self) -> None:
+        for site in self.sites.values():
+            site.kept_rounds.remove_rounds(1)
+
     def connect_witnesses(self, names: Iterable[str]) -> None:
         for name in names:
             self.sites[name].witness.start()

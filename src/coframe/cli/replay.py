@@ -129,7 +129,10 @@ def replay_history(
     except IntegrityError as error:
         if not is_blob_missing(error):
             raise
-        advice = "if retention or a start from old disks has removed this round's deltas, pass a later --first-round"
+        advice = (
+            "if retention or a start from old disks has removed this round's deltas, pass a later --first-round, or "
+            "--allow-lost-rounds"
+        )
         raise IntegrityError(f"{error}; {advice}") from error
 
 

@@ -85,6 +85,10 @@ class Connection(ClientState):
         self._node_order = order_nodes(self._tiers, rank)
         self.return_to_first_node()
 
+    @property
+    def is_uploading(self) -> bool:
+        return self._is_uploading
+
     def set_uploading(self, is_uploading: bool) -> None:
         """Use the nearest checking node for a submission, and otherwise the nearest of all nodes."""
         if self._is_uploading and not is_uploading:  # The download must not cross a link because the upload had to.

@@ -137,7 +137,14 @@ class MemberReplay:
         site = SiteReplay(client, self.directory) if role == Role.SITE else None
         history = await fetch_history(client, first_round, last_round)
         if site is None:
-            summary = await replay_live_history(client, self.recomputer, history, on_progress, self.authority_cache)
+            summary = await replay_live_history(
+                client,
+                self.recomputer,
+                history,
+                on_progress,
+                self.authority_cache,
+                self.expectations.allows_lost_rounds,
+            )
         else:
             summary = await self._replay_site(site, history, last_round is None, on_progress)
         cosignatures = await self.expectations.check_replay(client, history, summary)

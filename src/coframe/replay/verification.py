@@ -8,12 +8,14 @@ from pathlib import Path
 from typing import Any
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats.base_weights import list_converted_weights, load_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
+from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
@@ -26,6 +28,7 @@ from coframe.replay.history_checks import (
     check_commitments,
     check_report,
     check_succession,
+    is_blob_missing,
     locate_errors,
     require_equal,
 )
@@ -101,10 +104,12 @@ async def replay_pool(
     thread_count: int | None = None,
     on_progress: ProgressCallback | None = None,
     first_round: int = 1,
+    allows_lost_rounds: bool = False,
 ) -> ReplaySummary:
     """Recheck a live pool as an administrator or an auditor. Nothing is written to disk."""
     with create_pool_recomputer(client, thread_count) as recomputer:
-        return await replay_live_history(client, recomputer, await fetch_history(client, first_round), on_progress)
+        history = await fetch_history(client, first_round)
+        return await replay_live_history(client, recomputer, history, on_progress, None, allows_lost_rounds)
 
 
 async def replay_live_history(
@@ -113,8 +118,21 @@ async def replay_live_history(
     history: PoolHistory,
     on_progress: ProgressCallback | None = None,
     authority_cache: AuthorityCache | None = None,
+    allows_lost_rounds: bool = False,
 ) -> ReplaySummary:
-    """Like ``replay_history``, and also check what the first round carries over from the rounds before it."""
+    """Like ``replay_history``, and also check what the first round carries over from the rounds before it.
+
+    With ``allows_lost_rounds``, a round of which the pool lacks a blob counts as lost.
+    """
+    incomplete_rounds = []
+
+    async def check_round(recomputer: Recomputer, report: RoundReport) -> None:
+        try:
+            await recompute_all_deltas(len(history.results), recomputer, report)
+        except (IntegrityError, RefusalError) as error:
+            if not (allows_lost_rounds and is_blob_missing(error)):
+                raise
+            incomplete_rounds.append(report.record.round_number)
 
     async def fetch_report(round_number: int) -> RoundReport | None:
         results = await client.list_results(round_number, 1)
@@ -126,7 +144,8 @@ async def replay_live_history(
     if previous is not None:
         with locate_errors(f"the rounds before round {history.first_round}"):
             await authority.load_state(previous, fetch_report)
-    return await _replay_rounds(recomputer, history, authority, on_progress, None, previous)
+    summary = await _replay_rounds(recomputer, history, authority, on_progress, check_round, previous)
+    return replace(summary, lost_rounds=tuple(sorted((*summary.lost_rounds, *incomplete_rounds))))
 
 
 async def replay_history(

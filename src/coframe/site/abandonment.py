@@ -9,6 +9,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed
+from coframe.site.kept_rounds import KeptRounds
 from coframe.site.state import AppliedDiscontinuity, HistoryEntry, SiteStore
 from coframe.storage.clock import format_time, get_unix_time_ms
 
@@ -41,6 +42,7 @@ async def abandon_rounds(store: SiteStore, first_round: int) -> None:
         or UNSET,
     )
     await asyncio.to_thread(store.remove_round_directories)
+    await asyncio.to_thread(KeptRounds(store.work_directory).remove_rounds, first_round)
 
 
 def describe_abandonment(applied: AppliedDiscontinuity) -> str:

@@ -269,6 +269,8 @@ class SiteClient(PoolFollower):
         self.check_disk_limit(
             round_size := record.base_weights.size + round_format.get_payload_size(config) + trace_size
         )
+        remove_rounds = self.kept_rounds.remove_oldest_rounds
+        await asyncio.to_thread(remove_rounds, record.round_number, round_size, self.options.max_disk_bytes)
         if self.before_training is not None:
             await self.before_training(current)
         if self._newest_submission is not None:
@@ -293,6 +295,7 @@ class SiteClient(PoolFollower):
                 contribution = contributor.build_contribution(job)
                 payload = write_payload(job.directory, contribution.payload)
                 contributor.protect_files(job.directory)
+                self.kept_rounds.keep_payload(record.round_number, job.directory)
             except OSError:
                 self.store.remove_round_directories()  # The trace may have filled the disk that records the cause.
                 raise
@@ -429,6 +432,7 @@ class SiteClient(PoolFollower):
                 status = await self.pool.get_submission(round_number)
             else:
                 refusal_count = 0
+                await asyncio.to_thread(self.kept_rounds.keep_answer, round_number, challenge.exchange_index, answer)
                 status = await self.pool.send_answer(round_number, challenge.exchange_index, answer)
         return status
 
@@ -440,6 +444,7 @@ class SiteClient(PoolFollower):
         if pending is not None:
             await self.store.update_state(pending=None)
         await asyncio.to_thread(self.store.remove_round_directories)
+        await self._keep_round_copy(entry.round_number)
         return entry
 
     async def _record_outcome(

@@ -19,7 +19,7 @@ from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.warm_connections import keep_connections_warm
 from coframe.client.witness import Witness
-from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.formats import get_round_format
 from coframe.formats.growth import fit_assets
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome, RoundStatus
@@ -33,6 +33,7 @@ from coframe.protocol.signatures import Signed
 from coframe.site.abandonment import RoundAbandonedError, abandon_rounds
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.evidence import Evidence, Violation, save_evidence
+from coframe.site.kept_rounds import KeptRounds
 from coframe.site.options import MIN_CACHE_SHARE, SiteOptions
 from coframe.site.recovery_data import supply_recovery_data
 from coframe.site.state import FIRST_LOG_VERSION, SiteStore
@@ -41,6 +42,7 @@ from coframe.site.weights import WeightsFile
 from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, remove_obsolete_files
 
 BEST_WEIGHTS_COPY_COUNT = 32  # This many sites keep the best revision's weights, for a pool that loses its disks.
+COPY_WAIT_S = 2.0  # A longer download of a round's copy continues during the next round.
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
 
 logger = structlog.get_logger()
@@ -88,6 +90,7 @@ class PoolFollower:
         self.witness.load_credentials = partial(load_credentials, directory)
         self.chain = ChainFollower(self.pool, self.store, self.witness)
         self.weights = WeightsFile(self.store.work_directory)
+        self.kept_rounds = KeptRounds(self.store.work_directory)
         self._cache = options.cache
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._returned_record: RoundRecord | None = None  # The newest that ``wait_for_round`` has returned or skipped.
@@ -95,6 +98,8 @@ class PoolFollower:
         self._best_weights_digest: str | None = None  # Of the copy that this process has made.
         self._log_conflict: str | None = None  # The one whose evidence is saved.
         self._warming: asyncio.Task[None] | None = None
+        self._blob_upload: asyncio.Task[None] | None = None
+        self._copy_download: asyncio.Task[None] | None = None
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
 
@@ -104,14 +109,16 @@ class PoolFollower:
             await asyncio.to_thread(remove_obsolete_files, self.store.directory)
         self.witness.start()
         self._warming = asyncio.create_task(keep_connections_warm(self.pool.connection))
+        self._blob_upload = start_task(self.kept_rounds.return_lost_blobs(self.pool, self.witness))
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
     async def close(self) -> None:
-        if self._warming is not None and self._warming.cancel():
-            await asyncio.wait([self._warming])
+        for task in (self._warming, self._blob_upload, self._copy_download):
+            if task is not None and task.cancel():
+                await asyncio.wait([task])
         await self._finish_prefetch(None)
         await self.witness.close()
         await self.pool.close()
@@ -272,6 +279,13 @@ class PoolFollower:
             elif record.best_revision == record.parent_revision:  # The record has only a widening of its weights.
                 self._best_weights_digest = None
                 await asyncio.to_thread(shutil.copy, path.with_name(UNCONVERTED_WEIGHTS_FILE_NAME), path)
+
+    async def _keep_round_copy(self, round_number: int) -> None:
+        if not any(map(is_weights_replica, self._roster_entries.values())):
+            return
+        if self._copy_download is None or self._copy_download.done():
+            self._copy_download = start_task(self.kept_rounds.fetch_copies(self.pool, round_number))
+            await asyncio.wait([self._copy_download], timeout=COPY_WAIT_S)
 
     async def _keep_revert_target(self, revision: Revision) -> None:
         """Replace the copy of the best weights if ``revision`` completes a revert, while the site holds its target."""

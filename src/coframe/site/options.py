@@ -7,6 +7,7 @@ from coframe.client.connection import ClientOptions
 from coframe.client.pool_cache import PoolCache
 from coframe.site.disclosure_policy import DisclosurePolicy
 
+ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 MIN_CACHE_SHARE = 0.04  # Of max_disk_gb. The caches get it before a round's optional files, if the round leaves it.
 
 

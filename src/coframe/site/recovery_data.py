@@ -1,4 +1,4 @@
-"""Gives a recovering pool the revision headers and the weights that its disks lack."""
+"""Gives a recovering pool the revision headers, the weights and the ended rounds that its disks lack."""
 
 import asyncio
 from contextlib import suppress
@@ -13,6 +13,7 @@ from coframe.protocol.pool_log import RECOVERY_REVISIONS_PATH, RECOVERY_WEIGHTS_
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 from coframe.protocol.tolerant_decoding import decode_tolerantly
+from coframe.site.kept_rounds import KeptRounds
 from coframe.site.state import SiteStore
 from coframe.site.work_directory import (
     BEST_WEIGHTS_FILE_NAME,
@@ -31,6 +32,7 @@ async def supply_recovery_data(store: SiteStore, pool: PoolClient, needs: Recove
     for name in (WEIGHTS_FILE_NAME, UNCONVERTED_WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
         if digests:
             digests -= {await _send_weights(pool, store.work_directory / name, digests)}
+    await KeptRounds(store.work_directory).supply_copies(pool)
 
 
 def _read_revisions(store: SiteStore, pool: PoolClient, first_number: int) -> list[Signed[Revision]]:

@@ -39,10 +39,11 @@ from coframe.site.encoder_process import isolate_encoder
 from coframe.site.evaluation_files import save_left_out
 from coframe.site.input_layout import InputLayout
 from coframe.site.input_transform import load_camera_adapter
+from coframe.site.kept_rounds import KeptRounds
 from coframe.site.log_usage import LogUsage, load_log_usage, save_log_usage
 from coframe.site.manifest import Manifest, copy_inputs, read_manifest
 from coframe.site.model_limits import compute_round_size
-from coframe.site.options import MIN_CACHE_SHARE
+from coframe.site.options import MIN_CACHE_SHARE, ROUND_SIZE_FACTOR
 from coframe.site.settings import SiteSettings, has_same_sources
 from coframe.site.site_inputs import (
     CACHE_DIRECTORY_NAME,
@@ -60,11 +61,11 @@ from coframe.site.site_inputs import (
     open_other_logs,
     record_inputs,
 )
+from coframe.site.work_directory import get_work_directory
 
 RESCAN_TIMEOUT_S = 10.0
 _USAGE_INTERVAL_S = 10.0
 _STOP_POLL_INTERVAL_S = 0.05
-_ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
 
 logger = structlog.get_logger()
 
@@ -403,8 +404,9 @@ class SiteLogs:
         max_size = int(self._settings.max_disk_gb * 1e9)
         round_size = compute_round_size(config)
         min_size = max(0, min(max_size - round_size, int(MIN_CACHE_SHARE * max_size)))
-        free_size = max(min_size, max_size - _ROUND_SIZE_FACTOR * round_size)
-        reserved_size = max(round_size, max_size - free_size)
+        kept_size = KeptRounds(get_work_directory(self._directory)).measure_size()
+        free_size = max(min_size, max_size - ROUND_SIZE_FACTOR * round_size - kept_size)
+        reserved_size = max(round_size, max_size - free_size - kept_size)
         index_size = min(free_size // 2, int(MAX_INDEX_SHARE * max_size))
         # The features are evicted first: they are far larger than the index.
         self._feature_cache.set_max_size(free_size - min(index_size, self._index_cache.get_size()), reserved_size)

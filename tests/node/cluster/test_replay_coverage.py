@@ -71,9 +71,9 @@ async def test_replay_that_passes_has_checked_an_aborted_round(pool_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=UncheckedError, reason="restore-loses-ended-rounds: the sites keep no delta of an ended round"
+    strict=True, raises=UncheckedError, reason="restore-loses-ended-rounds: sites of 0.5.0 keep no ended round"
 )
-async def test_round_after_the_backup_replays_after_a_restore(pool_path):
+async def test_round_of_sites_that_keep_nothing_replays_after_a_restore(pool_path):
     async with PoolFixture(pool_path, 1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")

@@ -44,9 +44,11 @@ from tests.support.submissions import expect_refusal
 from tests.support.waiting import wait_until
 
 
-def restore_cluster(pool: PoolFixture) -> LocalCluster:
-    """The sites are away until the test connects them."""
+def restore_cluster(pool: PoolFixture, has_kept_rounds: bool = False) -> LocalCluster:
+    """The sites are away until the test connects them. By default they keep no ended round, like those of 0.5.0."""
     directory = pool.directory.parent
+    if not has_kept_rounds:
+        pool.remove_kept_rounds()
     pool.disconnect_witnesses()
     restore_pool(Backup(directory / "backup"), pool.directory, directory / "restored")
     return LocalCluster(directory / "restored")

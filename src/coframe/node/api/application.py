@@ -22,6 +22,7 @@ from coframe.node.api import (
     node_routes,
     proof_routes,
     recovery_routes,
+    round_copy_routes,
     submission_routes,
 )
 from coframe.node.api.calls import Call, PoolState, Route, require_pool_state
@@ -59,6 +60,7 @@ ROUTES = [
     *node_routes.ROUTES,
     *proof_routes.ROUTES,
     *recovery_routes.ROUTES,
+    *round_copy_routes.ROUTES,
 ]
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 # A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.

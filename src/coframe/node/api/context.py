@@ -31,6 +31,7 @@ from coframe.node.state.site_releases import ReleaseRecorder
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
+from coframe.protocol.round_copies import SealedRound
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,7 @@ class ApiContext:
     recovery_uploads: UploadPermits = field(default_factory=UploadPermits)
     log_updates: TaskCache[Hashable, bytes] = field(default_factory=lambda: TaskCache(4))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
+    sealed_rounds: TaskCache[tuple[int, int], SealedRound | None] = field(default_factory=lambda: TaskCache(1))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
 
     async def open_snapshot(self) -> "ApiContext":

@@ -55,7 +55,7 @@ async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
     return RosterEntry(public_keys.get(member.name), indices.get(member.name, len(indices)), len(indices))
 
 
-async def _get_state_after_round(call: Call) -> RoundState:
+async def get_state_after_round(call: Call) -> RoundState:
     context, round_number, state = call.context, call.get_count("round_number"), call.context.view.state
     if state.ended_round_number < round_number:
         state = await context.view.refresh()
@@ -68,7 +68,7 @@ async def _get_state_after_round(call: Call) -> RoundState:
 
 
 async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
-    context, round_number, state = call.context, call.get_count("round_number"), await _get_state_after_round(call)
+    context, round_number, state = call.context, call.get_count("round_number"), await get_state_after_round(call)
 
     async def build_index() -> ReportIndex | EntryIndex:
         report = (await context.records.get_ended_round(state, round_number)).report
@@ -101,7 +101,7 @@ async def get_report_extract(call: Call, member: Member) -> ReportExtract:
 async def get_open_report(call: Call, member: Member) -> RoundReport:
     await call.context.membership.fetch_current_member(member)
     records, round_number = call.context.records, call.get_count("round_number")
-    ended = await records.get_ended_round(await _get_state_after_round(call), round_number)
+    ended = await records.get_ended_round(await get_state_after_round(call), round_number)
     if not (await records.get_config(ended.report.record.config)).has_open_deltas:
         raise RefusalError(Reason.FORBIDDEN, f"round {round_number} has restricted deltas, so no site reads its report")
     await authorize_secret(call.context, round_number)

@@ -1,7 +1,8 @@
 """Endpoints through which members give a recovering pool what it lacks, and the root key's discontinuity."""
 
 import asyncio
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 
 from msgspec.structs import replace
 
@@ -51,12 +52,23 @@ from coframe.storage.clock import get_unix_time_ms
 MAX_HEADER_PAGE_SIZE = 4 << 20
 
 
-def _admit_upload(call: Call, member: Member | None) -> AbstractAsyncContextManager[None]:
+def admit_upload(call: Call, member: Member | None) -> AbstractAsyncContextManager[None]:
     is_member = member is not None and not member.is_revoked
     return call.context.recovery_uploads.admit_upload(call.public_key, call.request.content_length or 0, is_member)
 
 
-async def _wait_for_installation(call: Call) -> LogState:
+@asynccontextmanager
+async def record_full_storage(call: Call) -> AsyncIterator[None]:
+    try:
+        yield
+    except RefusalError as error:
+        if error.reason is Reason.STORAGE_FULL:  # Otherwise the status would name the caller as missing.
+            nonce = call.context.ledger.log.state.mode.epoch.nonce
+            await call.context.runtime.metadata.transact({}, {STORAGE_FULL_KEY: nonce.encode()})
+        raise
+
+
+async def wait_for_installation(call: Call) -> LogState:
     """Return the log's state once its members and its plan are those of the adopted log."""
     log = call.context.ledger.log
     if not await log.changes.wait_until(lambda: not isinstance(log.state.mode, AdoptingLog), FAILOVER_S):
@@ -73,7 +85,7 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
         return
 
     async def receive_log() -> None:
-        async with _admit_upload(call, member):
+        async with admit_upload(call, member):
             if log.state.tail != state.tail and not state.is_serving:
                 return  # The caller reports again, and learns whether its log is still the later one.
             signed, encoded_entries = split_segment(await call.read_body(MAX_SEGMENT_SIZE))
@@ -90,11 +102,11 @@ async def upload_log(call: Call, member: Member | None = None) -> None:
             await adopt_segment(context.runtime.metadata, log, segment)
 
     await wait_with_interim_replies(call.request, receive_log())
-    await _wait_for_installation(call)  # The caller's next request may need a key that only this log has.
+    await wait_for_installation(call)  # The caller's next request may need a key that only this log has.
 
 
 async def _get_needs(call: Call) -> RecoveryNeeds:
-    return (await _wait_for_installation(call)).get_needs() or RecoveryNeeds(None, ())
+    return (await wait_for_installation(call)).get_needs() or RecoveryNeeds(None, ())
 
 
 async def upload_headers(call: Call, member: Member) -> None:
@@ -102,7 +114,7 @@ async def upload_headers(call: Call, member: Member) -> None:
     context = call.context
 
     async def receive_headers() -> None:
-        async with _admit_upload(call, member):
+        async with admit_upload(call, member):
             if (first_revision := (await _get_needs(call)).first_revision) is None:
                 return
             headers = await call.read_message(list[Signed[Revision]], MAX_HEADER_PAGE_SIZE)
@@ -139,21 +151,17 @@ async def upload_weights(call: Call, member: Member) -> None:
         return next((blob for blob in (await _get_needs(call)).weights if blob.digest == digest), None)
 
     async def receive_weights() -> None:
-        async with _admit_upload(call, member):
+        async with admit_upload(call, member):
             if (blob := await find_missing_weights()) is None:
                 return
             data = await call.read_body(blob.size)
             if (actual := await asyncio.to_thread(describe_blob, blob.kind, blob.round_number, data)) != blob:
                 message = f"the weights have hash {actual.digest}, expected {blob.digest}"
                 raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, message)
-            runtime, log = call.context.runtime, call.context.ledger.log
-            try:
-                await runtime.blobs.put(blob, data)
-            except RefusalError as error:
-                if error.reason is Reason.STORAGE_FULL:  # Otherwise the status would name the caller as missing.
-                    await runtime.metadata.transact({}, {STORAGE_FULL_KEY: log.state.mode.epoch.nonce.encode()})
-                raise
-            await store_inputs(log, {WEIGHTS_PREFIX + blob.digest: encode_message(blob), STORAGE_FULL_KEY: b""})
+            async with record_full_storage(call):
+                await call.context.runtime.blobs.put(blob, data)
+            records = {WEIGHTS_PREFIX + blob.digest: encode_message(blob), STORAGE_FULL_KEY: b""}
+            await store_inputs(call.context.ledger.log, records)
 
     if await find_missing_weights() is not None:
         # A site sees no progress while its send buffer drains into a slow link, or while it waits for a permit.
@@ -173,7 +181,7 @@ async def list_discontinuities(call: Call, _: Member) -> tuple[Signed[Discontinu
 async def _plan_discontinuity(call: Call) -> tuple[LogState, RecoveryPlan]:
     ledger = call.context.ledger
     await ledger.log.refresh()
-    state = await _wait_for_installation(call)
+    state = await wait_for_installation(call)
     if isinstance(state.mode, AwaitingWitnesses):
         return state, state.mode.plan
     if not state.is_serving:

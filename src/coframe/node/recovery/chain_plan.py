@@ -8,7 +8,12 @@ from itertools import islice
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.node.recovery.inputs import list_supplied_weights, read_supplied_headers
+from coframe.node.recovery.inputs import (
+    SuppliedResult,
+    list_supplied_weights,
+    read_supplied_headers,
+    read_supplied_results,
+)
 from coframe.node.recovery.mode import RecoveryPlan
 from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, read_senders, select_sent_headers
 from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, Ledger, RoundCarryover, RoundState
@@ -43,6 +48,7 @@ class ChainChanges:
     base: Revision  # The head, or else its nearest ancestor whose weights the pool has.
     revert_to: int | None
     recovered_numbers: set[int] = field(default_factory=set)  # The new revisions whose weights the pool has.
+    supplied_results: Sequence[RoundResult] = ()  # From the sites' copies. They follow the kept ones.
 
 
 def link_chain(stored: Sequence[Revision], head: Revision, headers: Iterable[Revision]) -> tuple[list[Revision], int]:
@@ -98,6 +104,25 @@ def count_kept_results(
         ):
             return count
     return len(stored)
+
+
+def link_results(
+    kept: Sequence[RoundResult],
+    supplied: Iterable[SuppliedResult],
+    chain: Sequence[Revision],
+    logged: Mapping[int, RoundResult],
+) -> list[RoundResult]:
+    """Return the ``supplied`` results that continue ``kept``, and that neither ``chain`` nor the log contradicts."""
+    successors = {
+        (item.result.round_number, item.previous_report): item.result
+        for item in supplied
+        if item.result.head_hash == hash_message(find_head_after(chain, item.result.round_number))
+        and logged.get(item.result.round_number, item.result) == item.result
+    }
+    results = list(kept)
+    while (result := successors.get((len(results) + 1, results[-1].report if results else None))) is not None:
+        results.append(result)
+    return results[len(kept) :]
 
 
 def walk_ancestors(chain: Sequence[Revision], number: int) -> Iterator[Revision]:
@@ -193,6 +218,7 @@ class ChainPlanner:
         if head_senders:  # The other sites confirm it by sending it too.
             first_revision = known_head.number + 1
         revert_to = (await self._ledger.get_settings()).revert_to
+        ended_round_number = target.ended_round_number
         changes, missing_weights, lacks_headers = None, list[BlobRef](), False
         if not await self._is_stored(stored, target) or await self._lacks_newest_blobs(stored, revert_to):
             revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
@@ -208,7 +234,10 @@ class ChainPlanner:
             )
             target, revert_to = changes.state, changes.revert_to
         has_fork = any(is_unlogged_sibling(header, target.head) for header in sent_headers)
-        has_needs = first_revision is not None or bool(missing_weights)
+        missing_round = next(
+            (item for item in (changes.lost_rounds[:1] if changes else ()) if item <= ended_round_number), 0
+        )
+        has_needs = first_revision is not None or bool(missing_weights) or missing_round > 0
         plan = RecoveryPlan(
             stored_revision=stored.head.number,
             stored_round=stored.ended_round_number,
@@ -223,6 +252,7 @@ class ChainPlanner:
             lacks_headers=lacks_headers,
             has_fork=has_fork,
             head_senders=tuple(sorted(head_senders)) if head_senders else UNSET,
+            missing_round=UNSET if lacks_headers or not missing_round else missing_round,
         )
         return plan, changes
 
@@ -305,16 +335,20 @@ class ChainPlanner:
         candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
         candidates = candidates[: count_kept_results(candidates, chain, logged_results)]
         kept_results = await self._select_usable_results(candidates)
-        last_result = kept_results[-1] if kept_results else None
+        stored_count = min(kept_revision_count, (kept_results[-1].head_revision if kept_results else 0) + 1)
+        supplied_results = link_results(
+            kept_results, await read_supplied_results(self._metadata), chain, logged_results
+        )
+        supplied_results = [item for item in supplied_results if item.round_number <= target.ended_round_number]
+        last_result = next(reversed([*kept_results, *supplied_results]), None)
+        first_lost_round = len(kept_results) + len(supplied_results) + 1
         is_in_progress = target.phase != "ended" and not is_abandoning
         if is_in_progress and last_result == target.result and await self._can_continue(stored, target):
             is_same_round = stored.record == target.record
             state = stored if is_same_round else replace(target, opened_at_ms=get_unix_time_ms())
             lost_rounds = range(0)
         else:
-            lost_rounds = range(
-                len(kept_results) + 1, max(target.round_number, target.head.round_number, last_round) + 1
-            )
+            lost_rounds = range(first_lost_round, max(target.round_number, target.head.round_number, last_round) + 1)
             # Sites hold the real record of the last round, and would take another one for a reissued round.
             state = RoundState("ended", target.head, target.record, None, target.opened_at_ms, result=last_result)
             state = replace(state, signatures=(stored.signatures or {}) | (target.signatures or {})).with_signatures(())
@@ -326,7 +360,6 @@ class ChainPlanner:
             carryover = RoundCarryover.from_report(report) if report else RoundCarryover()
             if target.head.round_number > carryover.round_number:  # Nothing has compared the later revisions.
                 carryover = replace(carryover, best_revision=target.head.number)
-        stored_count = min(kept_revision_count, (last_result.head_revision if last_result else 0) + 1)
         finder = _WeightFinder(self._blobs, chain, stored_count, set(await list_supplied_weights(self._metadata)))
         base = await finder.find_ancestor(target.head.number)
         if revert_to is not None:
@@ -353,6 +386,7 @@ class ChainPlanner:
             base=base,
             revert_to=revert_to,
             recovered_numbers=finder.list_recovered_numbers(),
+            supplied_results=supplied_results,
         )
         return changes, finder.missing
 

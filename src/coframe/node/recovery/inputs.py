@@ -29,11 +29,12 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.members import Member, MemberName
 from coframe.protocol.pool_log import LogEntry, LogSegment
-from coframe.protocol.rounds import Revision
+from coframe.protocol.rounds import Revision, RoundResult
 from coframe.storage.metadata import MetadataStore
 
 HEADER_PREFIX = RECOVERY_PREFIX + "headers/"  # By hash.
 WEIGHTS_PREFIX = RECOVERY_PREFIX + "weights/"  # By digest, the references of the supplied weights.
+RESULT_COPY_PREFIX = RECOVERY_PREFIX + "results/"  # By hash, each ``SuppliedResult``.
 STORAGE_FULL_KEY = RECOVERY_PREFIX + "storage_full"  # The nonce of the epoch in which supplied weights did not fit.
 BLOCKED_STEP_KEY = RECOVERY_PREFIX + "blocked_step"  # The same for a blob that a step of the recovery writes.
 HELD_PREFIX = RECOVERY_PREFIX + "held/"
@@ -51,6 +52,13 @@ class HeldChange(Message, frozen=True):
     administrator: Member | None = None  # The one that a restore enrolls.
     records: dict[str, str] | UnsetType = UNSET  # Its events, and its changes of the readers.
     request: SignedRequest | UnsetType = UNSET  # The administrator's, or in a restore the root's.
+
+
+class SuppliedResult(Message, frozen=True):
+    """From a site's copy of an ended round, whose blobs are stored apart from the submissions."""
+
+    result: RoundResult
+    previous_report: BlobRef | None
 
 
 def build_held_record(change: HeldChange, sequence: int | None = None) -> dict[str, bytes]:
@@ -169,6 +177,10 @@ async def read_held_revocations(metadata: MetadataStore) -> frozenset[str]:
 
 async def read_supplied_headers(metadata: MetadataStore) -> list[Revision]:
     return [decode_message(value, Revision) for value in (await metadata.get_prefix(HEADER_PREFIX)).values()]
+
+
+async def read_supplied_results(metadata: MetadataStore) -> list[SuppliedResult]:
+    return [decode_message(value, SuppliedResult) for value in (await metadata.get_prefix(RESULT_COPY_PREFIX)).values()]
 
 
 async def list_supplied_weights(metadata: MetadataStore) -> list[BlobRef]:

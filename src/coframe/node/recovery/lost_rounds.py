@@ -1,16 +1,23 @@
 """Placeholder reports for the rounds that the adopted log has and the nodes' disks lack."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
 from coframe.node.recovery.chain_plan import ChainChanges, find_head_after
+from coframe.node.state.ledger import RESULT_PREFIX, format_numbered_key
 from coframe.node.state.records import Records
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, RoundReport, RoundResult
+
+
+def build_result_records(results: Iterable[RoundResult]) -> dict[str, bytes]:
+    return {format_numbered_key(RESULT_PREFIX, result.round_number): encode_message(result) for result in results}
 
 
 async def build_placeholder_report(records: Records, changes: ChainChanges, pool: str, config: BlobRef) -> RoundReport:

@@ -26,7 +26,7 @@ from coframe.node.recovery.inputs import (
 )
 from coframe.node.recovery.log_state import RECOVERY_PREFIX, WITNESSES_KEY, LogState, PendingRevision
 from coframe.node.recovery.lost_payloads import list_lost_slots
-from coframe.node.recovery.lost_rounds import build_placeholder_report, store_lost_round
+from coframe.node.recovery.lost_rounds import build_placeholder_report, build_result_records, store_lost_round
 from coframe.node.recovery.lost_updates import restore_head_update
 from coframe.node.recovery.mode import (
     AwaitingWitnesses,
@@ -304,6 +304,7 @@ class Recovery:
         await writer.put_records(
             {format_numbered_key(ledger.REVISION_PREFIX, item.number): encode_message(item) for item in added}
         )
+        await writer.put_records(build_result_records(changes.supplied_results))
         if not changes.lost_rounds:
             return changes.state
         pool_id = self._runtime.identity.pool_id
@@ -312,9 +313,7 @@ class Recovery:
         for start in range(0, len(changes.lost_rounds), LOST_ROUNDS_PER_TRANSACTION):
             numbers = changes.lost_rounds[start : start + LOST_ROUNDS_PER_TRANSACTION]
             results = await map_concurrently(store_round, numbers, LOST_ROUND_CONCURRENCY)
-            await writer.put_records(
-                {format_numbered_key(ledger.RESULT_PREFIX, item.round_number): encode_message(item) for item in results}
-            )
+            await writer.put_records(build_result_records(results))
         record, last_round = changes.state.record, changes.lost_rounds[-1]
         parent_hash = hash_message(find_head_after(changes.chain, last_round - 1))
         has_record = record is not None and (record.round_number, record.parent_hash) == (last_round, parent_hash)
@@ -323,7 +322,8 @@ class Recovery:
     async def _build_expiry_record(self, changes: ChainChanges) -> dict[str, bytes]:
         """The lost nodes went on deleting expired rounds from the archive after the backup."""
         metadata = self._runtime.metadata
-        if not changes.lost_rounds or not (retention_count := int(await metadata.get(BACKUP_RETENTION_KEY) or 0)):
+        last_round = max([0, *changes.lost_rounds[-1:], *(item.round_number for item in changes.supplied_results)])
+        if not last_round or not (retention_count := int(await metadata.get(BACKUP_RETENTION_KEY) or 0)):
             return {}
         expired_round = int(await metadata.get(EXPIRED_ROUND_KEY) or 0)
-        return {EXPIRED_ROUND_KEY: b"%d" % max(expired_round, changes.lost_rounds[-1] - retention_count)}
+        return {EXPIRED_ROUND_KEY: b"%d" % max(expired_round, last_round - retention_count)}

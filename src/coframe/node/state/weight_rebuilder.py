@@ -14,7 +14,7 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.derived_blobs import Derivation
 
 
-def _apply_update(revision: Revision, base_weights: Bytes, update: Bytes, output: memoryview) -> None:
+def apply_update(revision: Revision, base_weights: Bytes, update: Bytes, output: memoryview) -> None:
     import numpy as np  # It would cost the maintenance worker, which rarely rebuilds, 11 MB at all times.
 
     from coframe.formats import get_round_format
@@ -39,7 +39,7 @@ async def rebuild_weights(blobs: BlobStore, chain: Sequence[Revision]) -> memory
         for revision in chain[start + 1 :]:
             assert revision.update is not None  # Such a revision is a snapshot.
             update = await blobs.read_blob(revision.update, may_rebuild=False)
-            await asyncio.to_thread(_apply_update, revision, weights, update, output)
+            await asyncio.to_thread(apply_update, revision, weights, update, output)
             weights = output
         await asyncio.to_thread(verify_blob, chain[-1].weights, output)
     except IntegrityError as error:  # Each input has passed its hash, so another node may succeed.

@@ -1,0 +1,210 @@
+"""What a site keeps of ended rounds for a pool that returns to a backup or to old disks.
+
+Each site keeps its own payloads and answers. The replicas of the best weights also keep each round's sealed copy. No
+file is fsynced, since the nodes verify all of them, and an I/O error here never fails a round.
+"""
+
+import asyncio
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import structlog
+
+from coframe.client.connection import Request
+from coframe.client.transport import PoolClient
+from coframe.client.witness import Witness
+from coframe.concurrency.retries import RetryPolicy, retry_operation
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import Bytes, encode_message, hash_bytes
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.round_copies import (
+    RECOVERY_ROUNDS_PATH,
+    SealedRound,
+    encode_copy,
+    format_copy_target,
+    format_lost_blobs_target,
+)
+from coframe.site.options import ROUND_SIZE_FACTOR
+from coframe.site.payload_file import PAYLOAD_FILE_NAME
+from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
+
+MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
+SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
+COPY_FILE_NAME = "copy.bin"
+EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
+INTACT_ROUND_COUNT = 2  # Old disks lack the newest rounds, so this many intact ones in a row end the search.
+REQUEST_TIMEOUT_S = 10.0
+REPLICA_TIMEOUT_S = 30.0  # A site without copies answers a recovery once no replica has advanced it for this long.
+POLL_INTERVAL_S = 1.0
+RETRY_POLICY = RetryPolicy(1.0, 60.0)
+
+logger = structlog.get_logger()
+
+
+async def _upload_content(pool: PoolClient, target: str, content: bytes) -> None:
+    await pool.connection.run_operation(
+        lambda attempt: attempt.send_request(Request("PUT", target, object, body=content))
+    )
+
+
+class KeptRounds:
+    def __init__(self, work_directory: Path) -> None:
+        self._directory = work_directory / KEPT_ROUNDS_DIRECTORY_NAME
+
+    def _list_rounds(self) -> list[int]:
+        return sorted(int(path.name) for path in self._directory.glob("*") if path.name.isdecimal())
+
+    def _get_path(self, round_number: int, name: str = "") -> Path:
+        return self._directory / str(round_number) / name
+
+    def _list_copies(self) -> list[int]:
+        return [number for number in self._list_rounds() if self._get_path(number, COPY_FILE_NAME).exists()]
+
+    def _prepare_path(self, round_number: int, name: str) -> Path:
+        for directory in (self._directory, self._get_path(round_number)):
+            directory.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
+        (path := self._get_path(round_number, name)).unlink(missing_ok=True)
+        return path
+
+    def _write_file(self, round_number: int, name: str, content: Bytes) -> None:
+        path = self._prepare_path(round_number, f"{name}.partial")
+        try:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE), "wb") as file:
+                file.write(content)
+            path.replace(path.with_name(name))
+        finally:
+            path.unlink(missing_ok=True)
+
+    def keep_payload(self, round_number: int, round_directory: Path) -> None:
+        with suppress(OSError):
+            source = round_directory / PAYLOAD_FILE_NAME
+            try:
+                os.link(source, self._prepare_path(round_number, PAYLOAD_FILE_NAME))
+            except OSError:  # The file system has no hard links.
+                self._write_file(round_number, PAYLOAD_FILE_NAME, source.read_bytes())
+
+    def keep_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> None:
+        with suppress(OSError):
+            self._write_file(round_number, f"answer-{exchange_index}.bin", answer)
+
+    def _measure_round(self, round_number: int) -> int:
+        with suppress(OSError):
+            return sum(path.stat().st_size for path in self._get_path(round_number).iterdir())
+        return 0
+
+    def measure_size(self) -> int:
+        return sum(map(self._measure_round, self._list_rounds()))
+
+    def remove_rounds(self, first_round: int) -> None:
+        for number in self._list_rounds():
+            if number >= first_round:
+                shutil.rmtree(self._get_path(number), ignore_errors=True)
+
+    def remove_oldest_rounds(self, round_number: int, round_size: int, max_disk_bytes: int | None) -> None:
+        """Leave room for the files of round ``round_number``, within ``max_disk_bytes`` and on the file system."""
+        reserved_size = ROUND_SIZE_FACTOR * round_size
+        sizes = {number: self._measure_round(number) for number in self._list_rounds()}
+        with suppress(OSError):
+            for number in list(sizes):
+                exceeds_limit = max_disk_bytes is not None and (
+                    sum(sizes.values()) > SPARE_DISK_SHARE * (max_disk_bytes - reserved_size)
+                )
+                is_old = number <= round_number - MAX_KEPT_ROUND_COUNT
+                if not (is_old or exceeds_limit or shutil.disk_usage(self._directory).free < reserved_size):
+                    return
+                shutil.rmtree(self._get_path(number), ignore_errors=True)
+                del sizes[number]
+
+    async def fetch_copies(self, client: PoolClient, ended_round_number: int) -> None:
+        """Download the copy of each round since the newest one that the site has. A recovery can use no gap."""
+        try:
+            newest = max(await asyncio.to_thread(self._list_copies), default=ended_round_number - 1)
+            async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
+                pool.connection.set_node_urls(client.connection.node_urls)
+                for number in range(max(newest, ended_round_number - MAX_KEPT_ROUND_COUNT) + 1, ended_round_number + 1):
+                    reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
+                    if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
+                        update = await pool.download_blob(sealed.update) if sealed.update else b""
+                        await asyncio.to_thread(self._write_file, number, COPY_FILE_NAME, encode_copy(sealed, update))
+        except (CoframeError, OSError) as error:  # The next round's end repeats it. Nodes of 0.5.0 have no copies.
+            logger.debug("the copy of an ended round is not stored", cause=str(error))
+
+    async def supply_copies(self, pool: PoolClient) -> None:
+        """Upload the copies that a recovery lacks, in order. A site without copies waits for those that have them."""
+        rounds, copies = await asyncio.to_thread(self._list_rounds), await asyncio.to_thread(self._list_copies)
+        reply_type: type[int] = int | None  # type: ignore[assignment]
+        known_number, waited_s = 0, 0.0
+        try:
+            while rounds and (number := await pool.request("GET", RECOVERY_ROUNDS_PATH, reply_type)) is not None:
+                if number in copies and number != known_number:
+                    content = await asyncio.to_thread(self._get_path(number, COPY_FILE_NAME).read_bytes)
+                    await _upload_content(pool, f"{RECOVERY_ROUNDS_PATH}/{number}", content)
+                elif copies or number > rounds[-1] or (number == known_number and waited_s >= REPLICA_TIMEOUT_S):
+                    return
+                else:
+                    waited_s = POLL_INTERVAL_S + waited_s * (number == known_number)
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                known_number = number
+        except (RefusalError, OSError) as error:
+            if isinstance(error, RefusalError) and (error.reason.is_retryable):
+                raise
+            logger.warning("the pool cannot use the site's copy of an ended round", cause=str(error))
+
+    async def return_lost_blobs(self, client: PoolClient, witness: Witness) -> None:
+        """After each recovery, upload the site's payloads and answers that the nodes lack. Runs until it is cancelled.
+
+        No upload starts while ``client`` trains for a round or submits, since it could delay an audit answer.
+        """
+        path, checked_epoch = self._directory / EPOCH_FILE_NAME, b""
+        with suppress(OSError):
+            checked_epoch = await asyncio.to_thread(path.read_bytes)
+
+        async def upload_blobs() -> None:
+            async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
+                pool.connection.set_node_urls(client.connection.node_urls)
+                for blob in await self._list_lost_blobs(pool):
+                    while client.connection.is_uploading:
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                    if (content := await asyncio.to_thread(self._read_blob, blob)) is not None:
+                        await _upload_content(
+                            pool, f"{format_lost_blobs_target(blob.round_number)}/{blob.digest}", content
+                        )
+                        logger.info("returned a blob that the pool had lost", round=blob.round_number, size=blob.size)
+
+        while True:
+            await witness.changes.wait_until(
+                lambda: witness.get_epoch() is not None and encode_message(witness.get_epoch()) != checked_epoch  # noqa: B023
+            )
+            epoch = encode_message(witness.get_epoch())
+            if await asyncio.to_thread(self._list_rounds):
+                await retry_operation(upload_blobs, RETRY_POLICY, (CoframeError, OSError))
+            checked_epoch = epoch
+            with suppress(OSError):
+                await asyncio.to_thread(path.write_bytes, epoch)
+
+    async def _list_lost_blobs(self, pool: PoolClient) -> list[BlobRef]:
+        """Return the oldest first, so that an interrupted upload leaves the newest rounds incomplete."""
+        reply_type: type[list[BlobRef]] = list[BlobRef] | None  # type: ignore[assignment]
+        lost_blobs, intact_count = list[BlobRef](), 0
+        for number in reversed(await asyncio.to_thread(self._list_rounds)):
+            try:
+                blobs = await pool.request("GET", format_lost_blobs_target(number), reply_type)
+            except RefusalError as error:
+                if error.reason is not Reason.NOT_FOUND:  # The round's report is lost, or the nodes run 0.5.0.
+                    raise
+                continue
+            if blobs is not None:
+                lost_blobs[:0], intact_count = blobs, 0 if blobs else intact_count + 1
+            if intact_count == INTACT_ROUND_COUNT:
+                break
+        return lost_blobs
+
+    def _read_blob(self, blob: BlobRef) -> bytes | None:
+        for path in self._get_path(blob.round_number).glob("*.bin"):
+            with suppress(OSError):
+                if path.stat().st_size == blob.size and hash_bytes(content := path.read_bytes()) == blob.digest:
+                    return content
+        return None

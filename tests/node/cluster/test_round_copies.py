@@ -1,0 +1,136 @@
+"""The sites return the ended rounds that a backup or old disks lack."""
+
+import shutil
+
+import pytest
+
+from coframe.admin.backup import write_backup
+from coframe.admin.local_cluster import LocalCluster
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.round_copies import format_lost_blobs_target
+from coframe.replay.verification import replay_pool
+from coframe.site.kept_rounds import COPY_FILE_NAME
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, KEPT_ROUNDS_DIRECTORY_NAME
+from tests.node.cluster.test_old_disks import take_snapshot
+from tests.node.cluster.test_recovery import A, B
+from tests.node.cluster.test_restore import open_next_round, recover_pool, restore_cluster
+from tests.support.pool import PoolFixture
+from tests.support.submissions import expect_refusal
+from tests.support.waiting import wait_until
+
+
+def get_copy_path(pool: PoolFixture, name: str, round_number: int):
+    return pool.sites[name].store.work_directory / KEPT_ROUNDS_DIRECTORY_NAME / str(round_number) / COPY_FILE_NAME
+
+
+async def run_copied_round(pool: PoolFixture, round_number: int) -> None:
+    await pool.run_round(round_number)
+
+    async def has_copies() -> bool:
+        return all(get_copy_path(pool, name, round_number).exists() for name in pool.sites)
+
+    await wait_until(has_copies)
+
+
+async def wait_for_deltas(pool: PoolFixture, last_round: int, names: str) -> None:
+    async def has_all_blobs() -> bool:
+        targets = [format_lost_blobs_target(number) for number in range(1, last_round + 1)]
+        return not any([await pool.sites[name].pool.request("GET", item, object) for name in names for item in targets])
+
+    await wait_until(has_all_blobs)
+
+
+async def list_results(pool: PoolFixture):
+    return [signed.message for signed in await pool.administrator.list_results(1)]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_rounds_after_the_backup_replay_after_a_restore(pool_path, node_count):
+    async with PoolFixture(pool_path, node_count) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await run_copied_round(pool, 1)
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_copied_round(pool, 2)
+            await pool.enroll_sites("c")
+            await run_copied_round(pool, 3)
+            await pool.run_command("grow-model", "--set", "model.hidden_width=192")
+            await run_copied_round(pool, 4)
+            results = await list_results(pool)
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "abc")).lost_round_count == 0
+            assert await list_results(pool) == results
+            await wait_for_deltas(pool, 4, "abc")
+            await pool.run_round(5)
+            summary = await replay_pool(pool.administrator, 1)
+            assert (summary.round_count, summary.submission_count, summary.lost_rounds) == (5, 13, ())
+            assert summary.unchecked == ()
+
+
+async def test_restore_keeps_the_best_revision_the_events_and_the_open_round(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_copied_round(pool, 1)
+            await replay_pool(pool.administrator, 1)  # Its read event is in no log entry.
+            await pool.run_command("revert", 1)  # It makes revision 1 the best.
+            await pool.run_command("configure", "--set", "gates.weight_decay=0.5")  # Ruins revision 2.
+            events = await pool.run_json_command("events")
+            await run_copied_round(pool, 2)
+            record = await open_next_round(pool, 3)
+            await pool.wait_for_finality()
+        (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink()
+        async with restore_cluster(pool, has_kept_rounds=True):
+            await recover_pool(pool, "a")
+            status = await pool.administrator.get_round(0, 0)
+            assert (status.phase, status.record.message, record.best_revision) == ("open", record, 1)
+            restored_events = await pool.run_json_command("events")
+            assert "deltas_read" in [event["kind"] for event in events]
+            assert [event for event in events if event not in restored_events] == []
+
+
+async def test_damaged_copy_and_missing_delta_cost_only_their_rounds(pool_path):
+    async with PoolFixture(pool_path, 1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            for round_number in (1, 2):
+                await run_copied_round(pool, round_number)
+        (path := get_copy_path(pool, "a", 1)).write_bytes(path.read_bytes()[:-1] + b"?")
+        (path := get_copy_path(pool, "b", 2)).with_name("payload.bin").unlink()
+        async with restore_cluster(pool, has_kept_rounds=True):
+            assert (await recover_pool(pool, "ab")).lost_round_count == 0
+            await wait_for_deltas(pool, 1, "b")
+            await wait_for_deltas(pool, 2, "a")
+            (blob,) = await pool.sites["b"].pool.request("GET", target := format_lost_blobs_target(2), list)
+            await pool.sites["a"].pool.request("PUT", f"{target}/{blob['digest']}", object, "another site's")
+            with expect_refusal(Reason.REQUEST_TOO_LARGE):
+                await pool.sites["b"].pool.request("PUT", f"{target}/{blob['digest']}", object, "0" * blob["size"])
+            with expect_refusal(Reason.PAYLOAD_HASH_MISMATCH):
+                await pool.sites["b"].pool.request("PUT", f"{target}/{blob['digest']}", object, "another content")
+            assert (await pool.run_round(3))[0].revision == 3
+            await write_backup(pool.administrator, pool_path.parent / "later-backup")
+            with pytest.raises(IntegrityError, match="round 2"):
+                await replay_pool(pool.administrator, 1)
+            assert (await replay_pool(pool.administrator, 1, allows_lost_rounds=True)).lost_rounds == (2,)
+
+
+async def test_round_that_only_an_absent_node_has_replays_after_trust_disk(pool_path):
+    async with PoolFixture(pool_path, 3) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a", "b")
+        await run_copied_round(pool, 1)
+        snapshot_path = await take_snapshot(pool, cluster)
+        await cluster.wait_until_ready()
+        cluster.kill_node(A)
+        await run_copied_round(pool, 2)
+        await cluster.stop()
+        pool.disconnect_witnesses()
+        shutil.rmtree(pool_path / f"node-{B}")
+        (snapshot_path / f"node-{B}").rename(pool_path / f"node-{B}")
+        for node_index in (A, B):
+            cluster.start_node(node_index, arguments=["--trust-disk"])
+        assert (await recover_pool(pool, "ab")).lost_round_count == 0
+        await wait_for_deltas(pool, 2, "ab")
+        summary = await replay_pool(pool.administrator, 1)
+        assert (summary.submission_count, summary.lost_rounds) == (4, ())

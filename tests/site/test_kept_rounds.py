@@ -1,0 +1,44 @@
+"""The bounds on a site's kept rounds, and the wait of a site that has no copies."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from coframe.site import kept_rounds
+from coframe.site.kept_rounds import MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
+from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
+
+ROUND_COUNT = 10
+
+
+@pytest.fixture
+def kept(tmp_path):
+    rounds = KeptRounds(tmp_path)
+    for round_number in range(1, ROUND_COUNT + 1):
+        rounds.keep_answer(round_number, 0, bytes(100))
+    return rounds
+
+
+@pytest.mark.parametrize(
+    ("round_number", "round_size", "max_disk_bytes", "expected"),
+    [
+        (11, 1000, None, range(1, 11)),
+        (MAX_KEPT_ROUND_COUNT + 3, 1000, None, range(4, 11)),
+        (11, 1000, 2 * 1000 + 4 * 250, range(9, 11)),
+        (11, 1000, 1500, ()),
+        (11, 1 << 60, None, ()),  # The file system has no room for the round.
+    ],
+)
+def test_oldest_rounds_are_removed(tmp_path, kept, round_number, round_size, max_disk_bytes, expected):
+    kept.remove_oldest_rounds(round_number, round_size, max_disk_bytes)
+    assert sorted(int(path.name) for path in (tmp_path / KEPT_ROUNDS_DIRECTORY_NAME).iterdir()) == list(expected)
+
+
+@pytest.mark.parametrize(
+    ("missing_rounds", "expected_wait_s"),
+    [([None], 0), ([ROUND_COUNT + 1], 0), ([2] * 99, REPLICA_TIMEOUT_S), ([2] * 20 + [3] * 20 + [None], 40)],
+)
+async def test_site_without_copies_waits_while_the_replicas_advance(kept, monkeypatch, missing_rounds, expected_wait_s):
+    monkeypatch.setattr(kept_rounds.asyncio, "sleep", sleep := AsyncMock())
+    await kept.supply_copies(Mock(request=AsyncMock(side_effect=missing_rounds)))
+    assert sum(call.args[0] for call in sleep.call_args_list) == expected_wait_s
