@@ -11,7 +11,7 @@ SITE_COUNT = 150
 
 @pytest.mark.parametrize(
     ("regions", "evaluation_count"),
-    [(ONE_REGION, 1), (THREE_REGIONS, 2), ("abcdefg", 2)],
+    [(ONE_REGION, 2), (THREE_REGIONS, 2), ("abcdefg", 2)],
 )
 @pytest.mark.parametrize(
     ("fault_name", "detection_s"), [("kill_node", MAX_ELECTION_S), ("freeze_node", FAILURE_TIMEOUT_S)]

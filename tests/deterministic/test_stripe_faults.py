@@ -27,7 +27,7 @@ from tests.deterministic.world import World
 SLOW_STRIPE_S = 80.0
 SUM_TRANSFER_COUNT = 3 * 2 * 2  # In one attempt, each of the only region's 3 nodes gets 2 stripes from each of 2 peers.
 ONE_EVALUATOR_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="repeated-processor-error: only one node evaluates each delta"
+    strict=True, raises=AssertionError, reason="repeated-processor-error: a single node has no second machine"
 )
 
 
@@ -93,7 +93,7 @@ def test_bit_flip_during_an_evaluation_is_not_published(intact_count):
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 
 
-@pytest.mark.parametrize("regions", ["abc", pytest.param("aaa", marks=ONE_EVALUATOR_MARK)])
+@pytest.mark.parametrize("regions", ["abc", "aaa", "aaaaa", pytest.param("a", marks=ONE_EVALUATOR_MARK)])
 def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published(regions):
     run_gates, evaluators = SimulatedContext._run_gates, []
 
@@ -103,7 +103,7 @@ def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published
         return run_gates(context, commitment, payload, partial_sum)
 
     with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
-        report, _, violation = run_honest_round(World(0, node_count=3), regions)
+        report, _, violation = run_honest_round(World(0, len(regions)), regions)
     assert violation is None
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 

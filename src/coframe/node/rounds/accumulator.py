@@ -105,7 +105,7 @@ class Accumulator:
         threads: SumThreads,
         is_cross_checked: Callable[[], bool],
     ) -> None:
-        """Unless ``is_cross_checked`` says that another region checks the verdicts, the node repeats each one."""
+        """Unless ``is_cross_checked`` says that another node checks the verdicts, the node repeats each one."""
         self.context = context
         self.partial_sum = partial_sum
         self.threads = threads

@@ -110,7 +110,7 @@ class RoundFollower:
         self.ended_contexts: WeakSet[RoundContext] = WeakSet()
 
     def _is_cross_checked(self) -> bool:
-        return self.checkers.region_count > 1
+        return self.checkers.is_cross_checked
 
     async def _create_context(self, create: Callable[[], RoundContext]) -> RoundContext:
         return await asyncio.to_thread(

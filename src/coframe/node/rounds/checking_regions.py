@@ -110,6 +110,11 @@ class CheckerSelection:
         """The number of regions whose results must agree."""
         return self._keys.trust_root.region_threshold
 
+    @property
+    def is_cross_checked(self) -> bool:
+        """Whether a verdict needs two nodes. With several regions, they must be of two."""
+        return self.region_count > 1 or self._peers.majority > 1
+
     def get_region(self, node_index: int) -> str:
         """If one region's result suffices, all nodes share the work as if they were in one region."""
         return self._keys.trust_root.get_region(node_index) if self.region_count > 1 else ""
@@ -126,6 +131,17 @@ class CheckerSelection:
     def list_evaluators(self, slot: Slot) -> list[int]:
         """Return the slot's node in each checking region."""
         return [select_evaluator(slot, nodes) for nodes in self.regions.values()]
+
+    def rank_confirming_nodes(self, slot: Slot) -> list[int]:
+        """In a pool of one region, return the other nodes that can confirm this node's verdict, the preferred first."""
+        evaluators, name = self.list_evaluators(slot), slot.participant.encode()
+        available = self._peers.get_available_nodes()
+        nodes = [
+            index for index, item in available.items() if item.has_certified_key and index != self._peers.node_index
+        ]
+        return sorted(
+            nodes, key=lambda index: (index not in evaluators, index not in self.nodes, xxh3_64_intdigest(name, index))
+        )
 
     def list_spare_evaluators(self, slot: Slot) -> list[int]:
         """Return the two nodes, if any, that compute the slot's verdict while the checking regions have a backlog."""

@@ -1,4 +1,4 @@
-"""Checks an evaluation on other cores, for a pool in which no other region checks it. A recorded verdict is final."""
+"""Checks an evaluation on other cores, for a pool of a single node. A recorded verdict is final."""
 
 from collections.abc import Sequence, Set
 from functools import partial

@@ -80,7 +80,7 @@ class _Result:
 
 
 class CrossCheck:
-    """One node's part for one round. In a pool of one region it records each verdict at once, with no signature."""
+    """One node's part for one round. In a pool of one region two nodes must agree, and a single node decides alone."""
 
     def __init__(
         self, keys: NodeKeys, control: ControlClient, peers: Peers, checkers: CheckerSelection, table: SlotTable
@@ -189,7 +189,9 @@ class CrossCheck:
     def _has_current_key(self, node_index: int, signed: Signed[VerdictDigest]) -> bool:
         return self._keys.trust_root.is_node_key(node_index, signed.signer or "")
 
-    def _is_in_other_region(self, node_index: int) -> bool:
+    def _is_independent(self, node_index: int) -> bool:
+        if self._checkers.region_count == 1:
+            return node_index != self._node_index
         return self._checkers.get_region(node_index) != self._checkers.get_region(self._node_index)
 
     def _is_contradicted(self, result: _Result) -> bool:
@@ -200,7 +202,7 @@ class CrossCheck:
     def _advance_result(self, result: _Result) -> None:
         if result.is_recording:
             return
-        if self._checkers.region_count == 1:
+        if not self._checkers.is_cross_checked:
             self._start_recording(result, UNSET)
             return
         if not self._keys.is_certified:
@@ -209,20 +211,25 @@ class CrossCheck:
         for sender, signed in self._received.get(result.digest.participant, {}).items():
             if (
                 signed.message == result.digest
-                and self._is_in_other_region(sender)
+                and self._is_independent(sender)
                 and self._has_current_key(sender, signed)
             ):
                 result.matched_at = min(result.matched_at, now)
                 # If two attestations have crossed, both nodes could write, and the one with the lower index does.
                 is_writer = sender not in result.sent_at or self._node_index < sender
                 if is_writer or now - result.matched_at >= REPORT_LIFETIME_S:
-                    own = self._keys.signer.sign_message(result.digest)
-                    self._start_recording(result, merge_signatures([own, signed]))
+                    self._start_recording(result, self._build_attestation(result, signed))
                 return
         for recipient in self._list_recipients(result, now):
             # The recipient may have restarted, or one of the two keys may have been rotated.
             if now - result.sent_at.get(recipient, -math.inf) >= 2 * self.hedging_delay_s:
                 self._queue_attestation(recipient, result)
+
+    def _build_attestation(self, result: _Result, other: Signed[VerdictDigest]) -> Signed[VerdictDigest] | UnsetType:
+        """The nodes of one region trust each other's writes, so their slots need no signature."""
+        if self._checkers.region_count == 1:
+            return UNSET
+        return merge_signatures([self._keys.signer.sign_message(result.digest), other])
 
     def _hedge_overdue_results(self) -> None:
         """The other evaluator works on the oldest delta, so a third region takes the newest ones that are overdue."""
@@ -235,7 +242,11 @@ class CrossCheck:
     def _list_recipients(self, result: _Result, now: float) -> list[int]:
         slot = self._table.slots[result.digest.participant]
         escalated_at = result.computed_at + self.hedging_delay_s if result.hedged_at is None else result.hedged_at
-        if result.hedged_at is None and not self._is_contradicted(result):
+        is_escalated = result.hedged_at is not None or self._is_contradicted(result)
+        if self._checkers.region_count == 1 and (not is_escalated or now - escalated_at < self.hedging_delay_s):
+            nodes = self._checkers.rank_confirming_nodes(slot)[: 1 + is_escalated]
+            nodes = list(dict.fromkeys([*self._received.get(slot.participant, ()), *nodes]))
+        elif not is_escalated:
             spare_nodes = self._checkers.list_spare_evaluators(slot)
             nodes = spare_nodes if self._node_index in spare_nodes else self._checkers.list_evaluators(slot)
         elif now - escalated_at < self.hedging_delay_s:
@@ -243,7 +254,7 @@ class CrossCheck:
             nodes = [*self._received.get(slot.participant, ()), *(select_evaluator(slot, item) for item in regions)]
         else:
             nodes = list(self._peers.get_available_nodes())
-        return [index for index in nodes if self._is_in_other_region(index)]
+        return [index for index in nodes if self._is_independent(index)]
 
     def _queue_attestation(self, recipient: int, result: _Result) -> None:
         result.sent_at[recipient] = time.monotonic()
@@ -289,7 +300,7 @@ class CrossCheck:
         """Let the node use the verdict if it has computed it or two regions have. Name each node that differs."""
         participant, verdict = slot.participant, slot.verdict
         received = self._received.pop(participant, {})
-        if verdict is None or self._checkers.region_count == 1 or is_observed_refusal(verdict):
+        if verdict is None or not self._checkers.is_cross_checked or is_observed_refusal(verdict):
             self._table.mark_verified(participant)
             return
         digest, own_digests = compute_verdict_digest(slot, verdict), self._own_digests.get(participant, set())
@@ -300,7 +311,7 @@ class CrossCheck:
         elif self._is_attested(slot, digest):
             self._table.mark_verified(participant)
             for index in wrong_nodes:
-                message = "its verdict of a delta differs from the one that two regions computed"
+                message = "its verdict of a delta differs from the one that two other nodes computed"
                 self._checkers.report_wrong_result(WrongResult(index, digest.round_number, "verdict", message))
         elif digest in own_digests:
             self._table.mark_verified(participant)
@@ -309,6 +320,8 @@ class CrossCheck:
 
     def _is_attested(self, slot: Slot, digest: VerdictDigest) -> bool:
         """A revoked key does not count. After a rotation, a node that has not seen the verdict evaluates the delta."""
+        if self._checkers.region_count == 1:
+            return True
         if slot.attestation is UNSET or slot.attestation.message != digest:
             return False
         try:

@@ -225,7 +225,7 @@ class Evaluator:
     def _choose_thread_count(self) -> int:
         """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
         core_count, concurrency = self._accumulator.threads.core_count, self._accumulator.evaluation_count
-        evaluation_count = self._checkers.region_count * (len(self._table.slots) - self._table.decided_count)
+        evaluation_count = (1 + self._checkers.is_cross_checked) * (len(self._table.slots) - self._table.decided_count)
         final_share = math.ceil(core_count * len(self._checkers.nodes) / max(1, evaluation_count))
         return min(max(1, core_count // concurrency, final_share), core_count, MAX_THREADS_PER_DELTA)
 
