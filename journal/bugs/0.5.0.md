@@ -169,7 +169,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 14 | open | [audit-sampling](audit-sampling.md) |
 | known 15 | open | [audit-sampling](audit-sampling.md) |
 | known 16 | open | [group-limits](../group-limits.md) |
-| known 17 | open | [repeated-processor-error](repeated-processor-error.md) |
+| known 17 | open in part | [repeated-processor-error](repeated-processor-error.md) |
 | known 18 | open | [second-challenge-after-rollback](second-challenge-after-rollback.md) |
 | known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
 | known 20 | fixed in part | [small-pool-regression](small-pool-regression.md) |
@@ -181,7 +181,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 26 | open | [explain-thresholds](explain-thresholds.md) |
 | known 27 | open | [error-reports-miss-sites](error-reports-miss-sites.md) |
 | known 28 | fixed | [ready-without-certified-key](ready-without-certified-key.md) |
-| known 29 | open | [replay-passes-unchecked-rounds](replay-passes-unchecked-rounds.md) |
+| known 29 | fixed | [replay-passes-unchecked-rounds](replay-passes-unchecked-rounds.md) |
 | known 30 | open | [old-format-limits](old-format-limits.md) |
 | known 31 | open | [turnover](../turnover.md) |
 | known 32 | open | [floor-plan-disclosure](floor-plan-disclosure.md) |

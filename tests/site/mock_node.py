@@ -27,6 +27,7 @@ from coframe.protocol.pool_log import (
 )
 from coframe.protocol.readers import READER_HISTORY_PATH
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
+from coframe.protocol.round_copies import RECOVERY_ROUNDS_PATH, format_copy_target, format_lost_blobs_target
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision
 from coframe.protocol.signatures import Signed
 from coframe.protocol.stalls import PROGRESS_PATH, PoolProgress
@@ -85,6 +86,9 @@ class MockNode:
                 web.post(LOG_UPLOAD_PATH, self._receive_log),
                 web.post(RECOVERY_REVISIONS_PATH, self._receive_revisions),
                 web.put(RECOVERY_WEIGHTS_PATH + "/{digest}", self._receive_weights),
+                web.get(RECOVERY_ROUNDS_PATH, self._get_null),
+                web.get(format_copy_target("{round}"), self._get_null),
+                web.get(format_lost_blobs_target("{round}"), self._get_null),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._get_node_urls),
@@ -207,6 +211,9 @@ class MockNode:
 
     async def _get_time(self, _: web.Request) -> web.Response:
         return build_reply(get_unix_time_ms())
+
+    async def _get_null(self, _: web.Request) -> web.Response:
+        return build_reply(None)
 
     async def _list_readers(self, _: web.Request) -> web.Response:
         return build_reply([])

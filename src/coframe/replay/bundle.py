@@ -27,6 +27,7 @@ from coframe.replay.pool_history import (
     is_round_lost,
     list_genesis_blobs,
     list_replayed_blobs,
+    list_verdict_inputs,
 )
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -143,6 +144,14 @@ async def export_bundle(
             if not await asyncio.to_thread(_reuse_local_copy, blob, path, link_sources.get(blob.digest, [])):
                 await _download_file(client, blob, path)
 
+    async def save_optional_blob(blob: BlobRef) -> None:
+        try:
+            await save_blob(blob)
+        except RefusalError as error:
+            if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
+                raise
+            saved_paths.remove(get_blob_path(directory, blob))
+
     async def save_message(blob: BlobRef, message_type: type[T]) -> T:
         await save_blob(blob)
         return decode_message(get_blob_path(directory, blob).read_bytes(), message_type)
@@ -152,7 +161,10 @@ async def export_bundle(
         report = await save_message(result.message.report, RoundReport)
         if not is_round_lost(result.message):
             blobs = list_replayed_blobs(report)
-            if not is_round_aborted(report):
+            if is_round_aborted(report):
+                inputs = list_verdict_inputs(report, await save_message(report.record.config, PoolConfig))
+                await map_concurrently(save_optional_blob, inputs, DOWNLOAD_CONCURRENCY)
+            else:
                 blobs += await _list_indirect_blobs(
                     report.record, history, partial(save_message, message_type=PoolConfig)
                 )

@@ -52,7 +52,9 @@ async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory,
         if summary.first_round == 1:
             signed_round, unchecked_count = 0, 0
         unchecked_count += max(0, summary.first_round - 1 - signed_round)
-        unchecked_count += sum(round_number > signed_round for round_number in summary.lost_rounds)
+        unchecked_count += sum(
+            round_number > signed_round for round_number in {*summary.lost_rounds, *summary.unchecked_rounds}
+        )
         signer = summary.pool, credentials.name, credentials.key.public_key
         cosignature = Cosignature(
             *signer, summary.last_round, summary.head_revision, summary.head_hash, unchecked_count

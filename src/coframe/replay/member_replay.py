@@ -54,6 +54,11 @@ class Expectations:
         if summary.lost_rounds and not self.allows_lost_rounds:
             message = f"{describe_lost_rounds(summary)}; the other rounds match, and --allow-lost-rounds accepts that"
             raise IntegrityError(message)
+        if summary.unchecked_rounds and not self.allows_lost_rounds:
+            raise IntegrityError(
+                f"rounds {', '.join(map(str, summary.unchecked_rounds))} have verdicts that cannot be recomputed; all "
+                f"else matches, and --allow-lost-rounds accepts that. Not checked: {'; '.join(summary.unchecked)}"
+            )
         required_keys = {public_key.strip().lower() for public_key in self.auditor_keys}
         known_keys: set[str | None] = {*required_keys, *(signed.message.public_key for signed in self.cosignatures)}
         signed_cosignatures = list(self.cosignatures)

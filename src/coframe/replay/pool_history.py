@@ -9,6 +9,7 @@ from coframe.client.transport import PoolClient
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import DISCONTINUITIES_PATH, Discontinuity
 from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
@@ -62,8 +63,24 @@ def is_recomputable(submission: Submission) -> bool:
     return submission.verdict.refusal is None or submission.verdict.refusal.reason != Reason.EVALUATION_FAILED
 
 
+def list_decided_submissions(report: RoundReport) -> list[Submission]:
+    """Return those of an aborted round whose recomputable verdicts preceded the abort."""
+    submissions = filter(is_recomputable, report.submissions)
+    return [
+        item
+        for item in submissions
+        if item.verdict.refusal is None or item.verdict.refusal.reason != Reason.ROUND_ABORTED
+    ]
+
+
+def list_verdict_inputs(report: RoundReport, config: PoolConfig) -> list[BlobRef]:
+    """Return what a replay of an aborted round reads beside its records. The pool may have lost any of it."""
+    submitted = [blob for submission in list_decided_submissions(report) for blob in submission.list_blobs()]
+    return [config.assets, report.record.base_weights, *submitted] if submitted else []
+
+
 def list_replayed_blobs(report: RoundReport) -> list[BlobRef]:
-    """Return the blobs that ``report`` names and that a replay from all deltas reads."""
+    """Return the blobs that ``report`` names and that a replay from all deltas requires."""
     if is_round_aborted(report):
         return report.record.list_records()
     submissions = filter(is_recomputable, report.submissions)

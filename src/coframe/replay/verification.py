@@ -20,6 +20,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_log import Discontinuity
 from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult, select_accepted
+from coframe.replay.aborted_rounds import recompute_aborted_round
 from coframe.replay.authority import AuthorityCache, AuthorityChecker
 from coframe.replay.bundle import Bundle
 from coframe.replay.discontinuities import check_discontinuities
@@ -66,6 +67,7 @@ class ReplaySummary(Message, frozen=True):
     unchecked: tuple[str, ...] = ()  # What else this replay could not recompute.
     cosigned_rounds: dict[str, int] = {}  # noqa: RUF012  # By auditor: the last round of its verified cosignature.
     discontinuities: tuple[Discontinuity, ...] = ()
+    unchecked_rounds: tuple[int, ...] = ()  # Those with a verdict that a replay from all deltas could not recompute.
 
     @property
     def last_round(self) -> int:
@@ -174,6 +176,7 @@ async def _replay_rounds(
             await recomputer.read_cached_blob(blob)
     submission_count = accepted_count = 0
     unchecked: list[str] = []
+    unchecked_rounds: list[int] = []
     results = [signed.message for signed in history.results]
 
     async def replay_round(index: int) -> None:
@@ -190,13 +193,16 @@ async def _replay_rounds(
             previous = report
             submission_count += len(report.submissions)
             accepted_count += len(select_accepted(report.submissions))
-            unchecked.extend(_list_unchecked_verdicts(report))
+            if omissions := await _check_remaining_verdicts(recomputer, report):
+                unchecked.extend(omissions)
+                unchecked_rounds.append(result.round_number)
             if not is_round_lost(result):
                 async with run_in_background(_cache_records(recomputer, results[index + 1 : index + 2])):
                     await check_round(recomputer, report)
 
     await _overlap_rounds(replay_round, len(results), recomputer.accepts_next_round, on_progress)
-    return summarize_history(history, submission_count, accepted_count, unchecked)
+    summary = summarize_history(history, submission_count, accepted_count, unchecked)
+    return replace(summary, unchecked_rounds=tuple(unchecked_rounds))
 
 
 async def _overlap_rounds(
@@ -300,10 +306,11 @@ async def check_base_weights(
         require_equal(f"the converted weights of revision {revision.number}", converted, expected)
 
 
-def _list_unchecked_verdicts(report: RoundReport) -> list[str]:
+async def _check_remaining_verdicts(recomputer: Recomputer, report: RoundReport) -> list[str]:
+    """Check the verdicts that ``recompute_all_deltas`` omits. Return those that cannot be checked."""
     round_number = report.record.round_number
-    if is_round_aborted(report):
-        return [f"the verdicts of round {round_number}, which an administrator aborted"]
+    if is_round_aborted(report) and not await recompute_aborted_round(recomputer, report):
+        return [f"the verdicts of round {round_number}, which was aborted, and of which a blob is missing"]
     names = [submission.participant for submission in report.submissions if not is_recomputable(submission)]
     return [f"the delta of {name!r} in round {round_number}, which the nodes failed to evaluate" for name in names]
 

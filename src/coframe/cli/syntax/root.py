@@ -108,7 +108,9 @@ _REPLAY_COMMAND = LazyCommand(
         ["--threads", "thread_count"], type=POSITIVE_COUNT, show_default="all cores", help="Deltas rechecked at once."
     ),
     Option(
-        ["--allow-lost-rounds", "allows_lost_rounds"], is_flag=True, help="Pass although a restore lost some rounds."
+        ["--allow-lost-rounds", "allows_lost_rounds"],
+        is_flag=True,
+        help="Pass although some rounds or verdicts cannot be recomputed.",
     ),
     JSON_OPTION,
 )
