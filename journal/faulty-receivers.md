@@ -32,4 +32,4 @@ Both regions check it when they build the report, and only for refused deltas, s
 - Anything that makes a refusal unconfirmed gives a forger a free draw. So the receiving node refuses a path that the regions would not accept, and a key rotation during the audit is followed through the stored, signed requests.
   The table of former keys would have been simpler, but any host can write to it.
 
-A host that acknowledges an answer and drops it still causes a timeout. The site could confirm each answer in a second region, but the host would then hold the request open instead, which looks like a slow link. That stays a known issue.
+A host that acknowledges an answer and drops it still causes a timeout. The site could confirm each answer in a second region, but the host would then hold the request open instead, which looks like a slow link. In format version 6, [a late audit](late-audits.md) removes that timeout's charge.

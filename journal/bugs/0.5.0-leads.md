@@ -9,10 +9,9 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
 - A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
 - A revert's fallback to an ancestor, and the recovery, do not compare the archive's markers.
-- In a pool of one region, an aborted round seems to charge earlier audit offenses.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
 - A recovery that cannot recompute a lost update reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
-- While a distant region is excluded, a forger that sends one byte of its answer gets `round_timeout` instead of an offense, up to the allowance of 16.
+- A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Once a site's logs grow, it scores the held-out originals again whose near copies it has trained on. Copying the directory of a site of 0.3.0 resets the file time that the check for renumbered episodes reads.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.

@@ -190,7 +190,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 35 | open | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
 | known 36 | open | [turnover](../turnover.md) |
 | known 37 | open | [organizations](../organizations.md) |
-| known 38 | open | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
+| known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
 | known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
 | known 41 | open | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
@@ -207,14 +207,14 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | known 52 | fixed | [logged-record-not-rebuilt](logged-record-not-rebuilt.md) |
 | known 53 | only in releases before 0.4.0 | [queued-download-times-out](queued-download-times-out.md) |
 | known 54 | fixed in part | [congested-links](../congested-links.md) |
-| known 55 | open | [faulty-receivers](../faulty-receivers.md) |
+| known 55 | fixed in version 6 | [late-audits](../late-audits.md), [faulty-receivers](../faulty-receivers.md) |
 | known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |
-| known 57 | open | [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
+| known 57 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 58 | open | [honest-weights](../honest-weights.md) |
-| known 59 | open | [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
-| known 60 | open | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
+| known 59 | open in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
+| known 60 | open in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
 | known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
-| known 62 | open | [large-budgets](../large-budgets.md) |
+| known 62 | open in part | [late-audits](../late-audits.md), [large-budgets](../large-budgets.md) |
 | known 63 | open | [site-cannot-recompute-revision](site-cannot-recompute-revision.md) |
 | known 64 | open | [checking-node-gil](../checking-node-gil.md) |
 | known 65 | open | [standby-takeover](../standby-takeover.md) |

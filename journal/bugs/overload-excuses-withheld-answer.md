@@ -1,4 +1,4 @@
-# A site that overloaded the API workers withheld answers without limit (open in part)
+# A site that overloaded the API workers withheld answers without limit
 
 Second-pass rounds 2, the rest of guards 2. Found by a model testing [the fix to the credits](withheld-answer-credit.md).
 
@@ -14,14 +14,14 @@ A site then has at most 148 failed draws in 10,000 rounds that count, where it h
 
 Counting only rounds that publish would leave unlimited draws to a site whose delta completes the quorum. Counting only consecutive timeouts would let one honest round reset the count.
 
-**What stays open.** The two cases give the same records, so any rule errs in one of them:
+**What stayed open in versions 4 and 5.** The two cases give the same records, so any rule errs in one of them:
 
 - A forger that also keeps most of a round's deltas from being accepted has that draw for free.
 - An honest site that a node delays past the cutoff in 18 rounds close together, while most deltas are accepted, is suspended for 4 rounds, and longer if that goes on. Before, it never was.
 
-Closing both needs an answer that is still owed and verified after the round, which is another protocol. Versions 2 and 3 keep the whole bug.
+Version 6 closes both with [an audit that stays owed](../late-audits.md) (`known 38` and `57` of 0.5.0). Versions 2 and 3 keep the whole bug.
 
 **Test.** `tests/deterministic/test_withheld_answers.py` runs the attack for 18 rounds, and `tests/protocol/test_standings.py` checks the rule and the bound.
-`tests/known_issues/test_withheld_answers.py` and `test_old_formats.py` have the open parts, expected to fail.
+`tests/deterministic/test_late_audits.py` has both cases for version 6.
 
 **Cost.** A new round format, and the second case above.

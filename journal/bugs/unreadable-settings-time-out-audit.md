@@ -14,6 +14,8 @@ It then stops and names the file, or continues with the defaults if the file is 
 - The copy is damaged too, or does not exist yet, as at the first start after an upgrade.
 - `proxy` has credentials. They are not copied, for the same reason as [the private key](unrestorable-files-time-out-audit.md), and the site does not bypass its proxy.
 
+In format version 6 that costs only the delta: once the file is corrected, [a late audit](../late-audits.md) removes the offense.
+
 **Test.** `tests/site/test_directory_sweep.py`, and `tests/site/test_settings_copy.py`, with a strict expected failure for each open case.
 An extended run of the sweep, with 280 more cases of single bits, truncation and zeroed blocks at an unchanged modification time, missed an audit only for `credentials.json`.
 

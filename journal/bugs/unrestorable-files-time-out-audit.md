@@ -11,6 +11,8 @@ A site that restarts during its audit gets this offense if:
 - Two files that it needs are lost, or damaged at the same offsets or in more than four ranges. The site names one.
 - Several segments of `tensors.bin` are damaged in that way, and training again exceeds `challenge_timeout_s` (74 CPU-seconds for `full` at 500 steps).
 
+In format version 6, [a late audit](../late-audits.md) removes the offense once the site can answer: after the second training, or after its operator has restored the credentials or the settings. The delta stays lost. Lost examples stay an offense, since an excuse would be a forger's free draw.
+
 **Fixed in part.** Any damage to two segments used to defeat the parity. The XOR of the parity and all segments shows the damaged ranges, so the site now tries each subset of up to four,
 and the segment's digest selects one. That restores flipped bits and overwritten blocks in several files, and costs an intact round nothing. For `full`, restoring two files takes 0.9 CPU-seconds.
 

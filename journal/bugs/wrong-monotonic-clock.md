@@ -52,5 +52,8 @@ So the correction is not exact below the factor of 8: at a rate of 6, rounds wer
 **A third fix, for the latency.** With a simulated clock at a rate of 6 and heartbeats of 33 ms, 30 s counted as 34.9 s. A node now also measures the rate over its last 32 samples, where the latency counts once.
 The bounds of the last interval limit that mean, so a change of the rate counts as soon as before. The 30 s now count correctly within 1%. It was not run again on real nodes.
 
-**Still open.** The heartbeat's timeout runs on the fast clock, so it is 0.33 s at a rate of 6. Each timeout discards the peer's rate, and the clock is uncorrected until the next sample. With one timeout in 50 heartbeats,
-the same test counts 30 s as 43 s; it omits the time that sites get back for a lost node. `test_fast_clock_shortens_no_round_with_slow_heartbeats` has both cases, the second as an expected failure.
+**A fourth fix, for failed heartbeats** (`known 60` of 0.5.0). The heartbeat's timeout runs on the fast clock, so it is 0.33 s at a rate of 6. Each timeout discarded the peer's rate, and with one in 50 heartbeats 30 s counted as 43 s.
+Only four consecutive failures discard it now. `test_fast_clock_shortens_no_round_with_slow_heartbeats` counts the 30 s within 1% with one timeout in 50, and with one in 5. It was not run on real nodes.
+
+**Still open.** In a tie, a clock that is over 8 times too fast still shortens rounds. The two nodes see the same readings if the other clock is that much too slow, so any higher limit lets that one lengthen rounds as much.
+In format version 6 the resulting timeouts are no offenses once [the site has answered late](../late-audits.md); it still loses its delta.

@@ -61,6 +61,8 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/rounds/{round_number}/payload"): SITE,
     ("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}"): SITE,
     ("GET", "/v1/rounds/{round_number}/submission"): SITE,
+    ("POST", "/v1/rounds/{round_number}/late-answers"): SITE,
+    ("POST", "/v1/rounds/{round_number}/late-transcript"): SITE,
     ("GET", "/v1/admin/members"): STATUS_READERS,
     ("GET", "/v1/admin/backup-state"): STATUS_READERS,
     ("GET", "/v1/admin/settings"): STATUS_READERS,

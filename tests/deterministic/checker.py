@@ -155,6 +155,8 @@ class Checker:
         }
         listed = {item.participant: (item.commitment, item.answers, item.verdict) for item in report.submissions}
         self._require(listed == saved, "promise 1", f"the report lists {listed}, but the saved slots are {saved}")
+        forgers = [name for name in report.late_audits or () if self._behaviors[name] is Behavior.FORGER]
+        self._require(not forgers, "promise 4", f"the late audits of {forgers} passed")
         accepted = select_accepted(report.submissions)
         for submission in accepted:
             is_valid = self._is_valid(submission, report.secret)

@@ -203,7 +203,7 @@ class SimulatedLoader:
     def __init__(self, world: World, read_blob, run_in_thread) -> None:
         self._world, self._read_blob, self._run_in_thread = world, read_blob, run_in_thread
 
-    async def load_context(self, record: RoundRecord, secret: str) -> SimulatedContext:
+    async def load_context(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> SimulatedContext:
         config = decode_message(await self._read_blob(record.config), PoolConfig)
         weights = await self._read_blob(record.base_weights)
         return await self._run_in_thread(lambda: SimulatedContext(self._world, config, record, secret, weights))

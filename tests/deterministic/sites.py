@@ -10,14 +10,18 @@ from yarl import URL
 
 from coframe.client.credentials import Credentials
 from coframe.client.http_session import transport_observer
+from coframe.client.late_audit import complete_late_audit
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import Witness
-from coframe.protocol.api import SubmissionStatus
+from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.challenges import verify_challenge
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import WitnessLog
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
+from coframe.protocol.standings import TIMEOUT_REASONS
 from tests.deterministic.checker import Checker
 from tests.deterministic.evaluation import (
     ALIGNED_TAG,
@@ -29,7 +33,7 @@ from tests.deterministic.evaluation import (
 )
 from tests.deterministic.exchanges import Exchange, SlowContent
 from tests.deterministic.nodes import SimulatedPool, get_key
-from tests.deterministic.scenario import Behavior, Scenario
+from tests.deterministic.scenario import HONEST_BEHAVIORS, Behavior, Scenario
 
 LONG_POLL_MS = 20_000
 MAX_UPLOAD_S = 0.05
@@ -107,6 +111,9 @@ class SimulatedSite:
         client_count = 2 if behavior in (Behavior.DUPLICATOR, Behavior.EQUIVOCATOR) else 1
         self._clients = [create_client(pool, name) for _ in range(client_count)]
         self.finished_round_number = 0
+        self.sends_late_answers = behavior in (*HONEST_BEHAVIORS, Behavior.FORGER)
+        self._submissions: dict[str, tuple[Commitment, bytes]] = {}  # By the commitment's hash.
+        self._challenge_key = ""
 
     async def run(self) -> None:
         async with Witness(self._clients[0], SimulatedLogFile()):
@@ -122,7 +129,28 @@ class SimulatedSite:
             while (outcome := await client.get_outcome(record.round_number, LONG_POLL_MS)) is None:
                 pass
             self._checker.check_outcome(self.name, outcome)
+            await self._answer_late_audit(outcome)
             self.finished_round_number = record.round_number
+
+    async def _answer_late_audit(self, outcome: RoundOutcome) -> None:
+        refusal = outcome.submission and outcome.submission.verdict.refusal
+        if not refusal or refusal.reason not in TIMEOUT_REASONS or not self.sends_late_answers:
+            return
+        commitment, payload = self._submissions[outcome.submission.commitment_hash]
+        answers: list[BlobRef] = []
+
+        async def compute_late_answer(challenge: Challenge) -> bytes:
+            seed = verify_challenge(self._challenge_key, commitment, answers, bytes.fromhex(challenge.proofs[-1]))
+            is_forged = self.behavior is Behavior.FORGER and challenge.exchange_index == EXCHANGE_COUNT - 1
+            answer = bytes(ANSWER_SIZE) if is_forged else compute_answer(payload, seed)
+            answers.append(describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer))
+            return answer
+
+        try:
+            await complete_late_audit(self._clients[0], commitment, compute_late_answer)
+        except RefusalError as error:  # An unconfirmed timeout has no charge.
+            if error.reason is not Reason.NOT_FOUND:
+                self._checker.report_violation("refusal", f"the late audit of {self.name} was refused: {error}")
 
     async def _submit_delta(self, record: RoundRecord) -> None:
         generator = self._world.random
@@ -142,6 +170,10 @@ class SimulatedSite:
             number, hash_message(record), record.parent_revision, self.name, ZERO_DIGEST, len(payload), ZERO_DIGEST
         )
         signed = client.credentials.key.sign_message(replace(commitment, payload_hash=hash_bytes(payload)))
+        self._submissions[hash_message(signed.message)], self._challenge_key = (
+            (signed.message, payload),
+            record.challenge_key,
+        )
         try:
             status = await client.submit_payload(signed, payload)
             self._checker.check_status(signed.message, status)

@@ -27,7 +27,7 @@ WITHHELD_ANSWER = bytes(ANSWER_SIZE)
 ROUND_COUNT = ROUND_TIMEOUT_ALLOWANCE + 2  # The first timeout after the allowance is excused as a first offense.
 
 
-def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch) -> list[RoundReport]:
+def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch, format_version: int, round_count: int) -> list[RoundReport]:
     """The forger starts its load in each round after an honest site has its verdict."""
     world, record_caller, create_exchange = (
         World(0, node_count=3),
@@ -77,25 +77,28 @@ def run_overloaded_rounds(monkeypatch: pytest.MonkeyPatch) -> list[RoundReport]:
         }
 
     async def run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
-        checker, _ = await start_pool(pool, scenario, ROUND_COUNT)
+        checker, _ = await start_pool(pool, scenario, round_count)
         Process("extra requests", SITE_HOST).start_task(send_answers(pool, checker))
-        await poll_until(lambda: ROUND_COUNT in checker.reports, ROUND_COUNT * ROUND_TIMEOUT_S)
+        await poll_until(lambda: round_count in checker.reports, round_count * ROUND_TIMEOUT_S)
         reports.extend(checker.reports.values())
 
     monkeypatch.setattr(application, "record_caller", process_request_slowly)
     monkeypatch.setattr(SiteSession, "_create_exchange", create_stalled_exchange)
-    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.SILENT, Behavior.HONEST), (), 0.1)
+    scenario = Scenario("", len(world.nodes), 1, format_version, POLICY, (Behavior.SILENT, Behavior.HONEST), (), 0.1)
     if (violation := run_scenario(world, scenario, run_rounds).violation) is not None:
         raise violation
     return reports
 
 
-def test_site_that_overloads_the_api_workers_is_suspended_for_its_withheld_answers(monkeypatch):
-    reports = run_overloaded_rounds(monkeypatch)
+@pytest.mark.parametrize(("format_version", "round_count"), [(5, ROUND_COUNT), (FORMAT_VERSION, 3)])
+def test_site_that_overloads_the_api_workers_is_suspended_for_its_withheld_answers(
+    monkeypatch, format_version, round_count
+):
+    reports = run_overloaded_rounds(monkeypatch, format_version, round_count)
     reasons = [
         [item.verdict.refusal and item.verdict.refusal.reason for item in report.submissions] for report in reports
     ]
-    assert reasons == [[None, Reason.ROUND_TIMEOUT]] * ROUND_COUNT
+    assert reasons == [[None, Reason.ROUND_TIMEOUT]] * round_count
     assert reports[-1].standings.keys() == {FORGER_NAME}
     suspension_ends = [report.standings[FORGER_NAME].suspended_until_round for report in reports]
-    assert suspension_ends == [0] * (ROUND_COUNT - 1) + [ROUND_COUNT + FIRST_SUSPENSION_ROUNDS]
+    assert suspension_ends == [0] * (round_count - 1) + [round_count + FIRST_SUSPENSION_ROUNDS]

@@ -4,7 +4,6 @@ import asyncio
 import math
 
 import pytest
-from msgspec.structs import replace
 
 from coframe.client.transport import PoolClient
 from coframe.node.api.slots import SlotTransitions
@@ -120,18 +119,3 @@ def test_answer_that_the_receiving_host_replaces_is_no_offense(monkeypatch, is_r
         monkeypatch.setattr(offenses, "are_answers_signed", lambda *_: True)
     report, _, _ = run_regions(0, "aabbc", behaviors=(Behavior.HONEST,) * 3 + (Behavior.FORGER,))
     assert report.standings.keys() == {"forger3", *[VICTIM] * is_reverted}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="faulty-receivers: a dropped answer looks withheld")
-def test_answer_that_the_receiving_host_drops_is_no_offense(monkeypatch):
-    append_answer = SlotTransitions.append_answer
-
-    async def drop_last_answer(transitions, state, slot, answer, *arguments):
-        if slot.participant == VICTIM and len(slot.answers) == EXCHANGE_COUNT - 1:
-            return state, replace(slot, answers=(*slot.answers, answer))
-        return await append_answer(transitions, state, slot, answer, *arguments)
-
-    monkeypatch.setattr(SlotTransitions, "append_answer", drop_last_answer)
-    monkeypatch.setattr(Checker, "report_violation", lambda *_: None)
-    report, _, _ = run_regions(0, "aabbc", behaviors=(Behavior.HONEST,) * 3)
-    assert VICTIM not in report.standings

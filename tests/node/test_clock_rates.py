@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from coframe.node.rounds.clock_rates import ClockRates
+from coframe.node.rounds.clock_rates import MAX_FAILURE_COUNT, ClockRates
 
 
 def measure_rates(*peer_rates: float) -> ClockRates:
@@ -34,6 +34,18 @@ def test_lost_or_rebooted_peer_does_not_count_as_slower():
     lost.remove_peer(1)
     rebooted.record_reply(0, 5, 104, 104)
     assert lost.correction_factor == rebooted.correction_factor == 1
+
+
+def test_only_consecutive_failures_discard_a_rate():
+    rates = measure_rates(0.5)
+    for _ in range(MAX_FAILURE_COUNT - 1):
+        rates.record_failure(0)
+    rates.record_reply(0, 52_000, 104, 104)
+    factors = []
+    for _ in range(MAX_FAILURE_COUNT):
+        rates.record_failure(0)
+        factors.append(rates.correction_factor)
+    assert factors == pytest.approx([0.5] * (MAX_FAILURE_COUNT - 1) + [1], abs=0.001)
 
 
 def test_no_delay_of_a_request_or_reply_lowers_the_factor():

@@ -14,13 +14,16 @@ from coframe.protocol.approvals import Proposal, describe_member_changes
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.rounds import ReportSummary, Revision, RoundRecord, RoundResult
 from coframe.protocol.signatures import Signer, SigningKey, merge_signatures
+from coframe.protocol.standings import update_standings_with_late_audits
 from tests.node import test_log_entries
 from tests.node.test_log_entries import POOL_ID, read_segment
+from tests.protocol.test_standings import create_submission
 
 create_store, store, ledger = test_log_entries.create_store, test_log_entries.store, test_log_entries.ledger
 
@@ -74,9 +77,10 @@ async def test_approved_reissue_with_the_longest_names_looks_like_any_change_of_
     assert len(set(sizes := await list_entry_sizes(ledger))) == 1, sizes
 
 
+@pytest.mark.parametrize("is_timeout", [False, True])
 @pytest.mark.parametrize(("site_count", "offender_count"), [(6, 6), (40, 20), (400, 200)])
 async def test_outcome_with_the_signatures_of_all_nodes_does_not_show_the_offenders(
-    ledger, generator, site_count, offender_count
+    ledger, generator, site_count, offender_count, is_timeout
 ):
     def draw_blob() -> BlobRef:
         return BlobRef(BlobKind.RECORD, generator.randrange(9000), draw_digest(generator), generator.randrange(1 << 30))
@@ -87,6 +91,9 @@ async def test_outcome_with_the_signatures_of_all_nodes_does_not_show_the_offend
     signers = [Signer(SigningKey(generator.randbytes(32))) for _ in range(max(NODE_COUNTS))]
     names = [f"site-{generator.randbytes(4).hex()}" for _ in range(offender_count)]
     standings = {name: Standing(1, 0, (number := generator.randrange(9000)), number + 4) for name in names}
+    if is_timeout:  # Each offender also has a timeout in this round.
+        submissions = [create_submission(name, Reason.AUDIT_TIMEOUT) for name in names]
+        standings = update_standings_with_late_audits(standings, 9000, submissions)
     history = GateHistory(
         {name: generator.randrange(1, 1 << 16) for name in names}, stale_episodes=draw_digest(generator)
     )

@@ -203,18 +203,7 @@ def test_fast_clock_shortens_no_round_while_the_third_node_is_down(node, clock_r
     assert node.advance_time(clock_rate * 30) - started_at == 30
 
 
-@pytest.mark.parametrize(
-    "timeout_period",
-    [
-        None,
-        pytest.param(
-            50,
-            marks=pytest.mark.xfail(
-                strict=True, reason="wrong-monotonic-clock: a timeout discards the rate", raises=AssertionError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("timeout_period", [None, 50, 5])
 def test_fast_clock_shortens_no_round_with_slow_heartbeats(node, timeout_period):
     """The clock's rate is 6, node 2 is down, and a heartbeat takes 33 ms. One of ``timeout_period`` times out."""
     clock_rate, heartbeat_indices = 6, itertools.count(1)
@@ -224,7 +213,7 @@ def test_fast_clock_shortens_no_round_with_slow_heartbeats(node, timeout_period)
         while (sent_at := node.now) < end_time:
             node.advance_time(0.2)
             if timeout_period and next(heartbeat_indices) % timeout_period == 0:
-                node.clock_rates.remove_peer(1)
+                node.clock_rates.record_failure(1)
             else:
                 node.clock_rates.record_reply(1, int(1000 * (sent_at + 0.1) / clock_rate), sent_at, node.now)
             node.advance_time(0.3)

@@ -78,6 +78,8 @@ SERVING_ROUTES = {
     "PUT /v1/rounds/{round_number}/payload": SITES,
     "PUT /v1/rounds/{round_number}/answers/{exchange_index}": SITES,
     "GET /v1/rounds/{round_number}/submission": SITES,
+    "POST /v1/rounds/{round_number}/late-answers": SITES,
+    "POST /v1/rounds/{round_number}/late-transcript": SITES,
     "GET /v1/rounds/{round_number}/proof": SITES,
     "POST /v1/rounds/{round_number}/proof": SITES,
     "GET /v1/rounds/{round_number}/extract": SITES,

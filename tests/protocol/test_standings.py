@@ -3,11 +3,11 @@ from functools import cache
 import pytest
 
 from coframe.formats import get_round_format
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.members import Member, Standing
 from coframe.protocol.rounds import Commitment, Refusal, ReportSummary, Submission, Verdict
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.standings import EXCUSAL_INTERVAL_ROUNDS, ROUND_TIMEOUT_ALLOWANCE, is_suspended
+from coframe.protocol.standings import EXCUSAL_INTERVAL_ROUNDS, ROUND_TIMEOUT_ALLOWANCE, apply_late_audits, is_suspended
 
 MEMBER = Member("site")
 
@@ -137,3 +137,25 @@ def time_out_within_allowance(standing, round_number):
 def test_withheld_answers_are_bounded(choose_reason):
     """docs/threat-model.md allows 120 within the allowance and 16 excused offenses. 12 suspensions last longer."""
     assert ROUND_TIMEOUT_ALLOWANCE < count_withheld_answers(4, choose_reason) <= 120 + 16 + 12
+
+
+def test_forger_that_also_delays_most_other_audits_is_suspended():
+    other_reasons = [None, Reason.ROUND_TIMEOUT, Reason.ROUND_TIMEOUT]
+    assert apply_verdicts(dict.fromkeys(range(1, 4), Reason.ROUND_TIMEOUT), 6, other_reasons).suspension_count == 1
+
+
+@pytest.mark.parametrize("period", [1, 2, 10, 97, 400, 769, 770])
+@pytest.mark.parametrize("reason", [Reason.ROUND_TIMEOUT, Reason.AUDIT_TIMEOUT])
+def test_withheld_answers_have_no_allowance_in_version_6(period, reason):
+    """docs/threat-model.md allows 16 excused offenses, 12 suspensions and one owed audit."""
+    assert 10 < count_withheld_answers(6, lambda _, number: None if number % period else reason) <= 16 + 12 + 1
+
+
+@pytest.mark.parametrize("reason", [Reason.ROUND_TIMEOUT, Reason.AUDIT_TIMEOUT])
+def test_late_audit_restores_the_standing_before_its_timeout(reason):
+    before = apply_verdicts({1: Reason.AUDIT_FAILED}, 6)
+    after = apply_verdicts({1: Reason.AUDIT_FAILED, 6: reason}, 6)
+    assert is_suspended(MEMBER, after, 7) == (reason is Reason.AUDIT_TIMEOUT)
+    assert apply_late_audits({"site": after}, ["site"]) == {"site": before}
+    with pytest.raises(IntegrityError, match="no timeout_round"):
+        apply_late_audits({"site": before}, ["site"])

@@ -54,6 +54,7 @@ from coframe.model.data import Episodes
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.buffers import allocate_buffer
+from coframe.protocol.challenges import RoundSecret, derive_gate_seed
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Measurements, RoundMetrics, RoundReview, Vote
@@ -126,13 +127,14 @@ class RoundContext:
         config: PoolConfig,
         assets: PoolAssets,
         record: RoundRecord,
-        secret: str,
+        secret: RoundSecret,
         base_weights: NDArray[np.int32],
         result_inputs: ResultInputs | None,
     ) -> None:
         self.config, self.assets, self.record, self.secret = config, assets, record, secret
         self.rules, self.audit, self.base_weights = rules, audit, base_weights
-        self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
+        self._gate_seed = derive_gate_seed(record, secret)
+        self._checksum_key = int.from_bytes(derive_bytes("checksum key", self._gate_seed, length=4), "little")
         self._gates = self._create_gates()
         self._verdict_inputs = InputChecksum(self._gates)
         self._result_check: RevisionCheck | None = None
@@ -145,7 +147,7 @@ class RoundContext:
             references = References(
                 base_weights, best_weights, self._gates.base_embeddings, withheld or assets.validation
             )
-            self._result_check = rules.result_check_type(config, assets, record, bytes.fromhex(secret), references)
+            self._result_check = rules.result_check_type(config, assets, record, self._gate_seed, references)
             if previous_update is not None:
                 offsets = rules.update_codec.list_chunk_offsets(previous_update, len(base_weights))
                 self._previous_chunks = [memoryview(previous_update)[offset:] for offset in offsets]
@@ -153,7 +155,7 @@ class RoundContext:
         self._result_inputs = InputChecksum(self._result_check)
 
     def _create_gates(self) -> DeltaGates:
-        seed, history = bytes.fromhex(self.secret), self.record.get_history()
+        seed, history = self._gate_seed, self.record.get_history()
         return self.rules.gates_type(self.config, self.assets, self.base_weights, seed, history)
 
     def confirm_references(self) -> None:

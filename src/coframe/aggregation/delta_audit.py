@@ -7,7 +7,7 @@ from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
 from coframe.audit.scheme import AuditScheme
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.challenges import derive_challenge_seed
+from coframe.protocol.challenges import RoundSecret, derive_challenge_seed
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment
@@ -16,7 +16,7 @@ from coframe.protocol.rounds import Commitment
 class DeltaAudit(NamedTuple):
     scheme: AuditScheme
     config: PoolConfig
-    secret: str
+    secret: RoundSecret
     commitment: Commitment
     trace_context: bytes
 

@@ -13,6 +13,7 @@ from coframe.formats import get_round_format
 from coframe.formats.growth import fit_assets
 from coframe.model.data import Episodes
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.challenges import RoundSecret
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
@@ -25,7 +26,7 @@ def create_round_context(
     config: PoolConfig,
     assets: PoolAssets,
     record: RoundRecord,
-    secret: str,
+    secret: RoundSecret,
     base_weights: Weights,
     best_weights: Weights | None,
     withheld: Episodes | None = None,
@@ -52,7 +53,9 @@ class ContextLoader:
         self._assets: tuple[BlobRef, PoolAssets, InputChecksum] | None = None
         self._withheld: tuple[BlobRef, Episodes, InputChecksum] | None = None
 
-    async def load_context(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundContext:
+    async def load_context(
+        self, record: RoundRecord, secret: RoundSecret, is_for_verdicts: bool = False
+    ) -> RoundContext:
         """A context that ``is_for_verdicts`` reads only the configuration, the assets and the base weights."""
         config = decode_message(await self._read_blob(record.config), PoolConfig)
         if self._assets is None or self._assets[0] != config.assets or self._assets[2].has_changed():

@@ -2,23 +2,64 @@
 
 From format version 5 a seed is the output of a VRF, whose public key is in the round record. A trace is bound to that
 record, so each exchange has one seed that a site accepts, and the site needs no memory of the seeds that it answered.
+
+From version 6 a site may answer after the round, so sites get ``SecretProofs`` in place of the secret.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol import vrf
+from coframe.protocol.api import ChallengeProof
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import derive_bytes, hash_message
-from coframe.protocol.rounds import Commitment
+from coframe.protocol.encoding import Digest, Message, derive_bytes, hash_message
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.rounds import Commitment, RoundRecord, Submission
 
 FIRST_VERIFIABLE_VERSION = 5
+FIRST_LATE_AUDIT_VERSION = 6
 SEED_SIZE = 32
+GATE_INPUT = b"gates"  # Shorter than each challenge's input.
 
 _derive_output = lru_cache(maxsize=1024)(vrf.derive_output)
 _create_proof = lru_cache(maxsize=1024)(vrf.create_proof)  # Each challenge repeats the proofs of the earlier ones.
+
+
+class SecretProofs(Message, frozen=True):
+    """Proves the values that a round's secret gives, and no challenge that the round has not released."""
+
+    challenge_key: Digest
+    gates: ChallengeProof
+    challenges: dict[Digest, tuple[ChallengeProof, ...]]  # By the hash of a commitment whose audit is fully answered.
+
+
+RoundSecret = str | SecretProofs
+
+
+def prove_secret(secret: str, submissions: Iterable[Submission]) -> SecretProofs:
+    secret_key = _derive_secret_key(secret)
+    challenges = {
+        hash_message(item.commitment.message): prove_challenges(secret, item.commitment.message, item.answers)
+        for item in submissions
+        if len(item.answers) == EXCHANGE_COUNT
+    }
+    return SecretProofs(
+        vrf.derive_public_key(secret_key).hex(), _create_proof(secret_key, GATE_INPUT).hex(), challenges
+    )
+
+
+def derive_gate_seed(record: RoundRecord, secret: RoundSecret) -> bytes:
+    """Return the seed of a round's draws outside the audit. A simulated round has no ``challenge_key``."""
+    if isinstance(secret, SecretProofs):
+        return vrf.verify_proof(bytes.fromhex(secret.challenge_key), GATE_INPUT, bytes.fromhex(secret.gates))[
+            :SEED_SIZE
+        ]
+    if record.version < FIRST_LATE_AUDIT_VERSION or record.challenge_key is UNSET:
+        return bytes.fromhex(secret)
+    return _derive_output(_derive_secret_key(secret), GATE_INPUT)[:SEED_SIZE]
 
 
 def derive_challenge_key(version: int, secret: str) -> str | UnsetType:
@@ -27,9 +68,13 @@ def derive_challenge_key(version: int, secret: str) -> str | UnsetType:
 
 
 def derive_challenge_seed(
-    version: int, secret: str, commitment: Commitment, earlier_answers: Sequence[BlobRef]
+    version: int, secret: RoundSecret, commitment: Commitment, earlier_answers: Sequence[BlobRef]
 ) -> bytes:
     """Return the seed of the exchange that follows ``earlier_answers``."""
+    if isinstance(secret, SecretProofs):
+        if len(proofs := secret.challenges.get(hash_message(commitment), ())) <= (index := len(earlier_answers)):
+            raise IntegrityError(f"the pool has sent no proof of challenge {index} of {commitment.participant!r}")
+        return verify_challenge(secret.challenge_key, commitment, earlier_answers, bytes.fromhex(proofs[index]))
     if version < FIRST_VERIFIABLE_VERSION:
         return derive_bytes("challenge seed", bytes.fromhex(secret), *_list_hashes(commitment, earlier_answers))
     return _derive_output(_derive_secret_key(secret), _derive_input(commitment, earlier_answers))[:SEED_SIZE]
@@ -37,6 +82,12 @@ def derive_challenge_seed(
 
 def prove_challenge(secret: str, commitment: Commitment, earlier_answers: Sequence[BlobRef]) -> bytes:
     return _create_proof(_derive_secret_key(secret), _derive_input(commitment, earlier_answers))
+
+
+def prove_challenges(secret: str, commitment: Commitment, answers: Sequence[BlobRef]) -> tuple[str, ...]:
+    """Return the proof of each challenge that the recorded ``answers`` release."""
+    counts = range(min(len(answers) + 1, EXCHANGE_COUNT))
+    return tuple(prove_challenge(secret, commitment, answers[:count]).hex() for count in counts)
 
 
 def verify_challenge(key: str, commitment: Commitment, earlier_answers: Sequence[BlobRef], proof: bytes) -> bytes:

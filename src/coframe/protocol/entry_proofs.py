@@ -6,6 +6,9 @@ index nor its neighbors say who else took part.
 
 from bisect import bisect_left
 from functools import cached_property
+from typing import Literal
+
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, HashedMessage, Message, hash_message
 from coframe.protocol.errors import IntegrityError
@@ -24,6 +27,7 @@ class SiteEntry(HashedMessage, frozen=True):
     penalty: Count  # Q16, in this round.
     next_penalty: Count
     standing: Standing | None  # After this round.
+    has_late_audit: Literal[True] | UnsetType = UNSET  # Version 6. The site is in the report's ``late_audits``.
 
 
 class EntryLeaf(HashedMessage, frozen=True):
@@ -65,7 +69,8 @@ def build_site_entry(report: RoundReport, submission: Submission) -> SiteEntry:
         report.get_private_record().get_history().penalties.get(name, 0),
         report.get_next_history().penalties.get(name, 0),
     )
-    return SiteEntry(submission, *penalties, report.standings.get(name))
+    has_late_audit = name in (report.late_audits or ())
+    return SiteEntry(submission, *penalties, report.standings.get(name), True if has_late_audit else UNSET)
 
 
 def _build_leaf(entry: SiteEntry) -> EntryLeaf:

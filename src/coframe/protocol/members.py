@@ -136,3 +136,6 @@ class Standing(Message, frozen=True):
     suspended_until_round: Count = 0  # The last round that the site may not join.
     # Version 4. The round from which the site's whole allowance of ``round_timeout`` verdicts is available again.
     timeouts_expire_round: PositiveCount | UnsetType = UNSET
+    # Version 6. The round whose audit the site owes, and the first four fields before that timeout, if it is charged.
+    timeout_round: PositiveCount | UnsetType = UNSET
+    previous: tuple[Count, Count, Count, Count] | UnsetType = UNSET

@@ -27,7 +27,12 @@ from coframe.protocol.rounds import (
     Submission,
 )
 from coframe.protocol.site_shares import SiteShares
-from coframe.protocol.standings import VERSION_3_FORGERY_REASONS, update_standings, update_standings_with_timeouts
+from coframe.protocol.standings import (
+    VERSION_3_FORGERY_REASONS,
+    update_standings,
+    update_standings_with_late_audits,
+    update_standings_with_timeouts,
+)
 
 # A restricted blob is padded to a multiple of this many bytes times its number of sites plus PADDING_SITE_MARGIN.
 # Its size is public, and would otherwise tell the total length of the names, and so which site is absent.
@@ -170,3 +175,4 @@ VERSION_3_RECORDS = RecordRules(
 VERSION_4_RECORDS = dataclasses.replace(
     VERSION_3_RECORDS, update_standings=update_standings_with_timeouts, records_reverts=True
 )
+VERSION_6_RECORDS = dataclasses.replace(VERSION_4_RECORDS, update_standings=update_standings_with_late_audits)

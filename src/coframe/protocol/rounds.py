@@ -223,6 +223,7 @@ class RoundReport(HashedMessage, frozen=True):
     salt: Salt | UnsetType = UNSET  # Version 3.
     shares: SiteShares | UnsetType = UNSET  # Version 5. Those that applied in this round.
     affiliations: Affiliations | UnsetType = UNSET  # Version 5. Those of the roster.
+    late_audits: tuple[MemberName, ...] | UnsetType = UNSET  # Version 6. Their newest timeouts no longer count. Sorted.
 
     def get_private_record(self) -> RoundRecord:
         """Return the record with the round's penalties, shares and affiliations."""

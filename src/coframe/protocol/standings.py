@@ -3,9 +3,9 @@
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec import UNSET, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.members import Member, Standing
 from coframe.protocol.rounds import Refusal, ReportSummary, RoundRecord, Submission, select_accepted
 
@@ -15,10 +15,11 @@ MAX_SUSPENSION_DOUBLINGS = 14  # 65,536 rounds: about two years.
 # follows the last offense by more than this many rounds. The interval doubles with each abandonment, up to 8 days.
 EXCUSAL_INTERVAL_ROUNDS = 96
 MAX_EXCUSAL_DOUBLINGS = 3
-# A site can also cause the delay that ends its audit in ``round_timeout``. Format version 4 excuses this many of those,
-# and one more for each EXCUSAL_INTERVAL_ROUNDS.
+# A site can also cause the delay that ends its audit in ``round_timeout``. Versions 4 and 5 excuse this many of those,
+# and one more for each EXCUSAL_INTERVAL_ROUNDS. Version 6 has late audits instead.
 ROUND_TIMEOUT_ALLOWANCE = 16
 VERSION_3_FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)
+TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 
 AbandonmentRule = Callable[[Standing, int], tuple[bool, int]]
 """From a standing and the rounds since its last offense: whether an abandonment is excused, and how many count."""
@@ -76,6 +77,45 @@ def update_standings_with_timeouts(
         if refusal is not None and refusal.reason == Reason.ROUND_TIMEOUT and not submission.is_unconfirmed:
             standing = standings.get(submission.participant, Standing())
             updated[submission.participant] = _record_round_timeout(standing, round_number)
+    return updated
+
+
+def update_standings_with_late_audits(
+    standings: Mapping[str, Standing],
+    round_number: int,
+    submissions: Sequence[Submission],
+    summary: ReportSummary | UnsetType = UNSET,
+) -> dict[str, Standing]:
+    """A timeout leaves its audit owed. ``audit_timeout`` is charged at once, and ``round_timeout`` with the site's next
+    delta, unless a late audit has passed before. Then the site has shown that it withheld no failing answer.
+    """
+    updated = dict(standings)
+    for submission in submissions:
+        name, reason = submission.participant, submission.verdict.refusal and submission.verdict.refusal.reason
+        owing = standings.get(name, Standing())
+        standing = replace(owing, timeout_round=UNSET, previous=UNSET)
+        if owing.timeout_round and owing.previous is UNSET:
+            standing = _record_offense(standing, round_number, True, excuse_rare_abandonment)
+        if reason in VERSION_3_FORGERY_REASONS and not submission.is_unconfirmed:
+            standing = _record_offense(standing, round_number, False, excuse_rare_abandonment)
+        elif reason is Reason.AUDIT_TIMEOUT and not submission.is_unconfirmed:
+            charged = _record_offense(standing, round_number, True, excuse_rare_abandonment)
+            standing = replace(charged, timeout_round=round_number, previous=astuple(standing)[:4])
+        elif reason is Reason.ROUND_TIMEOUT and not submission.is_unconfirmed:
+            standing = replace(standing, timeout_round=round_number)
+        if standing != owing:
+            updated[name] = standing
+    return updated
+
+
+def apply_late_audits(standings: Mapping[str, Standing], names: Iterable[str]) -> dict[str, Standing]:
+    """Return ``standings`` without the owed audit, and its charge, of each site in ``names``."""
+    updated = dict(standings)
+    for name in names:
+        if (owing := updated.pop(name, Standing())).timeout_round is UNSET:
+            raise IntegrityError(f"site {name!r} has a late audit, but its standing has no timeout_round")
+        if any(fields := owing.previous or astuple(owing)[:4]):
+            updated[name] = Standing(*fields)
     return updated
 
 

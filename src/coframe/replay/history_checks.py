@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from coframe.aggregation.shares import select_shares
 from coframe.formats import get_round_format
 from coframe.formats.base_weights import is_best_replaced, needs_conversion
-from coframe.protocol.challenges import derive_challenge_key
+from coframe.protocol.challenges import RoundSecret, derive_challenge_key, derive_gate_seed
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -26,7 +26,7 @@ from coframe.protocol.rounds import (
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.protocol.standings import list_charged_submissions
+from coframe.protocol.standings import apply_late_audits, list_charged_submissions
 from coframe.replay.pool_history import PoolHistory, is_round_aborted, is_round_lost
 
 
@@ -87,7 +87,7 @@ def check_chain(history: PoolHistory) -> None:
 
 
 def check_record(
-    history: PoolHistory, result: RoundResult, record: RoundRecord, secret: str, config: PoolConfig
+    history: PoolHistory, result: RoundResult, record: RoundRecord, secret: RoundSecret, config: PoolConfig
 ) -> None:
     """Check that ``record`` agrees with its signed result, with the chain and with its configuration."""
     parent = _get_revision(history, result.head_revision - (result.skip is None))
@@ -110,9 +110,13 @@ def check_record(
         require_equal("the best weights blob", record.best_weights, record.base_weights)
     if config.rounds.quorum_percent is UNSET or record.quorum < config.rounds.quorum:  # Else it needs the roster.
         require_equal("the quorum", record.quorum, config.rounds.quorum)
-    require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
-    require_equal("the challenge key", record.challenge_key, derive_challenge_key(record.version, secret))
+    if isinstance(secret, str):
+        require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
+        require_equal("the challenge key", record.challenge_key, derive_challenge_key(record.version, secret))
+    else:
+        require_equal("the challenge key", record.challenge_key, secret.challenge_key)
+        derive_gate_seed(record, secret)
     _check_revert(record, parent, best)
 
 
@@ -183,7 +187,7 @@ def check_succession(
     _check_gate_history(report.get_private_record(), previous, config, roster)
     check_previous_update(record, previous.revision if previous else None)
     standings = get_round_format(record.version).records.update_standings(
-        previous.standings if previous else {},
+        apply_late_audits(previous.standings if previous else {}, report.late_audits or ()),
         record.round_number,
         list_charged_submissions(record, report.skip, report.submissions),
     )

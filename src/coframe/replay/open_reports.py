@@ -9,7 +9,7 @@ from coframe.protocol.entry_proofs import build_site_entry
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract, redact_signature
-from coframe.protocol.rounds import RoundReport, RoundResult, select_accepted
+from coframe.protocol.rounds import ZERO_DIGEST, RoundReport, RoundResult, select_accepted
 from coframe.replay.history_checks import check_report, require_equal
 from coframe.replay.pool_history import PoolHistory
 from coframe.replay.recomputation import Recomputer
@@ -35,7 +35,9 @@ def check_redacted_report(
 ) -> None:
     """No signature covers ``report``, but the signed revision covers its accepted deltas and their update."""
     require_equal("the report's record", report.record.with_penalties({}), extract.record)
-    require_equal("the report's secret", report.secret, extract.secret)
+    require_equal(
+        "the report's secret", report.secret, extract.secret if isinstance(extract.secret, str) else ZERO_DIGEST
+    )
     require_equal("the report's skip", report.skip, result.skip)
     revision = None if result.skip else history.revisions[result.head_revision].message
     require_equal("the report's revision", report.revision, revision)
@@ -48,5 +50,5 @@ def check_redacted_report(
     if (entry := extract.entry) is not None:
         submission = redact_signature(entry.submission)
         require_equal("the site's entry", submissions.get(submission.participant), submission)
-        expected = replace(entry, submission=submission, standing=None)
+        expected = replace(entry, submission=submission, standing=None, has_late_audit=UNSET)
         require_equal("the site's entry", build_site_entry(report, submission), expected)

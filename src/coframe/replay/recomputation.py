@@ -16,6 +16,7 @@ from coframe.concurrency.resources import count_available_cores, get_available_m
 from coframe.concurrency.tasks import TaskCache, map_concurrently
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.challenges import RoundSecret
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
@@ -156,7 +157,9 @@ class Recomputer:
         named_blobs = record.base_weights, record.best_weights, record.previous_update
         self._blob_cache.discard_results(lambda blob: blob.kind is BlobKind.REVISION and blob not in named_blobs)
 
-    async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
+    async def start_round(
+        self, record: RoundRecord, secret: RoundSecret, is_for_verdicts: bool = False
+    ) -> RoundComputation:
         """``record`` has the round's penalties."""
         self.release_other_weights(record)
         while self._workers and has_large_model(record):  # The model has grown since they started.

@@ -12,6 +12,7 @@ from coframe.aggregation.rules import Weights
 from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.challenges import RoundSecret
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Roster
@@ -86,9 +87,9 @@ async def _apply_update(
     return await recomputer.run_in_thread(compute_weights)
 
 
-async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> None:
+async def recompute_open_round(recomputer: Recomputer, report: RoundReport, secret: RoundSecret) -> None:
     """Recompute every verdict, the update and the review, but not what the withheld episodes decide."""
-    computation = await recomputer.start_round(report.get_private_record(), report.secret)
+    computation = await recomputer.start_round(report.get_private_record(), secret)
     verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
     if _check_quorum(report) and report.revision is not None and report.metrics is not None:
         accepted, context = select_accepted(report.submissions), computation.context

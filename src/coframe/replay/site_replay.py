@@ -18,7 +18,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.rounds import Receipt, RoundResult, Submission
-from coframe.protocol.standings import list_charged_submissions
+from coframe.protocol.standings import apply_late_audits, list_charged_submissions
 from coframe.replay.discontinuities import check_discontinuities, is_abandoned
 from coframe.replay.history_checks import (
     check_chain,
@@ -207,7 +207,7 @@ class SiteReplay:
         report, is_redacted = await fetch_open_report(self._client, recomputer, history, result, extract)
         start_useful_workers(len(history.results), recomputer, report)
         if not await self._recompute_unless_deleted(
-            partial(recompute_open_round, recomputer, report), report.submissions
+            partial(recompute_open_round, recomputer, report, extract.secret), report.submissions
         ):
             self._deleted_round_count += 1
             return False
@@ -277,6 +277,7 @@ class SiteReplay:
         if self._previous is not None and (previous := self._previous.entry) is not None:
             require_equal("the site's penalty", entry.penalty, previous.next_penalty)
             standings = {self._name: previous.standing} if previous.standing else {}
+            standings = apply_late_audits(standings, [self._name] if entry.has_late_audit else [])
             charged = list_charged_submissions(extract.record, result.skip, [submission])
             expected = rules.update_standings(standings, result.round_number, charged, result.summary)
             require_equal("the site's standing", entry.standing, expected.get(self._name))

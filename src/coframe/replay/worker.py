@@ -25,6 +25,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.challenges import RoundSecret
 from coframe.protocol.encoding import Bytes, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import RoundRecord, Submission, Verdict
@@ -46,7 +47,7 @@ class _StartRound(Message, frozen=True, tag=True):
     """Followed by one frame for each of ``blobs``."""
 
     record: RoundRecord
-    secret: str
+    secret: RoundSecret
     blobs: tuple[BlobRef, ...]
     download_count: int  # The limit of this worker's open requests.
     worker_count: int  # Those that evaluate this round.
@@ -188,7 +189,7 @@ class _Evaluator:
             return await self._read_blob(blob)
 
     async def start_round(
-        self, record: RoundRecord, secret: str, blobs: Mapping[BlobRef, Bytes], download_count: int
+        self, record: RoundRecord, secret: RoundSecret, blobs: Mapping[BlobRef, Bytes], download_count: int
     ) -> None:
         self._round_blobs, self._download_permits = blobs, asyncio.Semaphore(download_count)
         self._context = await self._loader.load_context(record, secret, is_for_verdicts=True)

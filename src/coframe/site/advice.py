@@ -33,7 +33,7 @@ _ADVICE = {
         "administrator to reinstate it."
     ),
     Reason.SUSPENDED: "Wait for the suspension to end, or ask the administrator to reinstate the site.",
-    Reason.AUDIT_TIMEOUT: "Keep the site running and connected after an upload. Repeated timeouts suspend it.",
+    Reason.AUDIT_TIMEOUT: "Keep the site running and connected after an upload. Unanswered audits suspend it.",
     Reason.AUDIT_FAILED: f"{_CHECK_INSTALLATION} A failed audit suspends the site.",
     Reason.PROBE_MISMATCH: _CHECK_INSTALLATION,
     Reason.OUT_OF_RANGE: _CHECK_INSTALLATION,
@@ -50,8 +50,8 @@ _ADVICE = {
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
     DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you edit a limit in site.toml and apply it.",
     Reason.ROUND_TIMEOUT: (
-        "A fault of the pool delayed the audit until its time ran out. No action is needed, unless this recurs: then "
-        "tell the administrator, because a long series suspends the site."
+        "A fault of the pool delayed the audit until its time ran out. It is no offense once the site has answered "
+        "after the round. If this recurs, tell the administrator."
     ),
     Reason.KEY_WITHDRAWN: "The administrator revoked or replaced this site's key during the audit. It is no offense.",
     Reason.ROUND_ABORTED: "The administrator aborted the round. No action is needed.",

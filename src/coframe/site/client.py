@@ -13,18 +13,20 @@ from msgspec.structs import replace
 from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
 from coframe.client.credentials import Credentials
+from coframe.client.late_audit import complete_late_audit
 from coframe.client.transport import PoolClient, UploadHook
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
-from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
+from coframe.protocol.api import MAX_WAIT_MS, Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.challenges import verify_challenge
+from coframe.protocol.challenges import FIRST_LATE_AUDIT_VERSION, verify_challenge
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_log import Epoch
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundRecord, Verdict, derive_trace_context
 from coframe.protocol.signatures import Signed
+from coframe.protocol.standings import TIMEOUT_REASONS
 from coframe.site.abandonment import RoundAbandonedError, build_abandoned_entry
 from coframe.site.advice import classify_failure
 from coframe.site.chain import LAGGING_NODE_DELAY_S
@@ -198,7 +200,49 @@ class SiteClient(PoolFollower):
             if error.reason != Reason.NOT_FOUND:
                 raise
             logger.warning("the pool no longer has the revision's weights", round=round_number, cause=error.message)
+        await self.answer_late_audit(outcome)
         return await self.finish_round(outcome, failure)
+
+    async def answer_late_audit(self, outcome: RoundOutcome) -> None:
+        """Complete an audit that has timed out, before ``finish_round`` deletes the trace."""
+        pending = self._get_pending_submission(outcome.result.message.round_number)
+        refusal = outcome.submission and outcome.submission.verdict and outcome.submission.verdict.refusal
+        if pending is None or not refusal or refusal.reason not in TIMEOUT_REASONS:
+            return
+        if pending.record.message.version < FIRST_LATE_AUDIT_VERSION:
+            return
+        commitment = pending.commitment.message
+        self.contributor.release_memory_trace()
+        if self._newest_submission is not None:
+            self._newest_submission.release_prover()
+
+        async def compute_answer(challenge: Challenge) -> Bytes:
+            if challenge.exchange_index == 0:
+                self._newest_submission = await self.load_submission()
+            assert self._newest_submission is not None
+            return await asyncio.to_thread(self._newest_submission.compute_answer, challenge)
+
+        try:
+            async with PoolClient(self.pool.credentials, self.pool.connection.derive_options(None)) as pool:
+                pool.connection.set_node_urls(self.pool.connection.node_urls)
+                has_passed = await run_until_first(
+                    complete_late_audit(pool, commitment, compute_answer), self._wait_for_second_opening()
+                )
+        except (CoframeError, OSError) as error:
+            logger.warning("the late audit has not passed", round=commitment.round_number, cause=str(error))
+        else:
+            logger.info("late audit ended", round=commitment.round_number, has_passed=has_passed)
+
+    async def _wait_for_second_opening(self) -> bool:
+        """Return False once two more rounds have opened."""
+        first_number: int | None = None
+        round_number = 0
+        while first_number is None or round_number < first_number + 2:
+            if (record := (await self.pool.get_round(round_number, MAX_WAIT_MS)).record) is not None:
+                round_number = record.message.round_number
+                first_number = first_number or round_number
+            await asyncio.sleep(LAGGING_NODE_DELAY_S)
+        return False
 
     def should_repeat_submission(self, round_number: int) -> bool:
         """Return whether the pool has recovered since the upload began. It may then lack the delta or an answer."""

@@ -111,6 +111,10 @@ class Contributor:
     def restore_files(self, directory: Path) -> None:
         """Restore a damaged payload or manifest of a round with ``config``. May raise ``IntegrityError``."""
 
+    def release_memory_trace(self) -> None:
+        """The trace shares the site's weights, which an update changes in place. Later provers read the files."""
+        self._memory_traces.clear()
+
     def create_prover(self, directory: Path) -> AuditResponder:
         return Prover(directory, self.thread_count, self._memory_traces.get(directory))
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from coframe.client.attempt import INITIAL_CHUNK_BYTES, Attempt
 from coframe.client.requests import Request
 from coframe.client.transport import PoolClient
-from coframe.protocol.api import Challenge, SubmissionStatus
+from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import RefusalError
@@ -62,6 +62,9 @@ class SimulatedSite:
 
     async def resubmit_after_round(self, submission: PreparedSubmission) -> None:
         """Called once every site holds the round's revision."""
+
+    async def answer_late_audit(self, outcome: RoundOutcome) -> None:
+        await self.client.answer_late_audit(outcome)
 
     async def _upload_payload(
         self, submission: PreparedSubmission, before_fraction: Callable[[float], Awaitable[None]] | None = None
@@ -192,6 +195,9 @@ class SilentSite(SimulatedSite):
             await self.client.answer_audit(submission, await self._upload_payload(submission), stop_answering)
         self._leave_node()
         await self._upload_payload(submission)
+
+    async def answer_late_audit(self, outcome: RoundOutcome) -> None:
+        """It never completes the audit."""
 
 
 class SlowSite(SimulatedSite):

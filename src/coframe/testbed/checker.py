@@ -23,6 +23,7 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
 )
+from coframe.protocol.standings import TIMEOUT_REASONS
 from coframe.replay.bundle import Bundle
 from coframe.replay.pool_history import list_replayed_blobs
 from coframe.testbed.forgers.behaviors import compute_pass_probability
@@ -37,7 +38,6 @@ TIMING_TOLERANCE_S = 1.0  # Covers transit, and the difference between the nodes
 CLOCK_ERROR_S = 0.05  # Between the client processes.
 FALSE_ALARM_PROBABILITY = 0.001  # For each behavior, of a violation although the audit meets its bound.
 CANARY_SITES_PER_ROUND = 8
-TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH, Reason.INVALID_FRAME, Reason.OUT_OF_RANGE)
 
 

@@ -244,6 +244,7 @@ class SiteWorker:
                 await item.site.resubmit_after_round(item.submission)
             item.submission = None
             if item.outcome is not None:
+                await item.site.answer_late_audit(item.outcome)
                 entry = await client.finish_round(item.outcome)
                 if entry.error_message is not None:
                     raise CoframeError(entry.error_message)

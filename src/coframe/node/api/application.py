@@ -17,6 +17,7 @@ from coframe.node.api import (
     error_report_routes,
     event_routes,
     key_routes,
+    late_audit_routes,
     log_routes,
     member_routes,
     node_routes,
@@ -48,6 +49,7 @@ from coframe.storage.metadata.write_conditions import require_for_writes
 
 ROUTES = [
     *submission_routes.ROUTES,
+    *late_audit_routes.ROUTES,
     *chain_routes.ROUTES,
     *change_routes.ROUTES,
     *approval_routes.ROUTES,

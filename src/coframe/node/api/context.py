@@ -29,6 +29,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.state.site_releases import ReleaseRecorder
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.challenges import RoundSecret
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
 from coframe.protocol.round_copies import SealedRound
@@ -55,9 +56,11 @@ class ApiContext:
     private_blobs: set[BlobRef] = field(default_factory=set)  # Stored records whose content no site may read.
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
     recovery_uploads: UploadPermits = field(default_factory=UploadPermits)
+    transcript_uploads: UploadPermits = field(default_factory=UploadPermits)
     log_updates: TaskCache[Hashable, bytes] = field(default_factory=lambda: TaskCache(4))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     sealed_rounds: TaskCache[tuple[int, int], SealedRound | None] = field(default_factory=lambda: TaskCache(1))
+    open_secrets: TaskCache[int, RoundSecret] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
 
     async def open_snapshot(self) -> "ApiContext":

@@ -1,5 +1,8 @@
 """Endpoints that let a site check a round without other sites' data: its own entries, readers and cosignatures."""
 
+import asyncio
+from functools import partial
+
 from coframe.formats import get_round_format
 from coframe.node.api.blob_access import authorize_secret
 from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
@@ -11,7 +14,7 @@ from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
-from coframe.protocol.report_extracts import ReportExtract, build_extract
+from coframe.protocol.report_extracts import ReportExtract, build_extract, build_open_secret
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.rounds import Receipt, RoundReport
 from coframe.protocol.signatures import Signed, verify_message
@@ -94,8 +97,12 @@ async def prove_receipt(call: Call, member: Member) -> ReportProof | EntryProof:
 
 async def get_report_extract(call: Call, member: Member) -> ReportExtract:
     index = await _get_report_index(call)
-    await authorize_secret(call.context, call.get_count("round_number"))
-    return build_extract(index, member.name)
+    context, round_number = call.context, call.get_count("round_number")
+    await authorize_secret(context, round_number)
+    if not (await context.records.get_config(index.report.record.config)).has_open_deltas:
+        return build_extract(index, member.name)
+    build_secret = partial(asyncio.to_thread, build_open_secret, index.report)
+    return build_extract(index, member.name, await context.open_secrets.get_result(round_number, build_secret))
 
 
 async def get_open_report(call: Call, member: Member) -> RoundReport:

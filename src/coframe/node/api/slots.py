@@ -20,7 +20,7 @@ from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Challenge
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.challenges import derive_challenge_seed, prove_challenge
+from coframe.protocol.challenges import derive_challenge_seed, prove_challenges
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, RoundRecord
@@ -222,8 +222,8 @@ class SlotTransitions:
         commitment, answers = slot.commitment.message, slot.answers
         config = await self._records.get_config(state.require_record().config)
         seed = derive_challenge_seed(config.version, state.secret, commitment, answers)
-        proofs = (prove_challenge(state.secret, commitment, answers[:count]).hex() for count in range(len(answers) + 1))
-        return Challenge(len(answers), seed.hex(), compute_round_budget(config).challenge_timeout_ms, tuple(proofs))
+        proofs = prove_challenges(state.secret, commitment, answers)
+        return Challenge(len(answers), seed.hex(), compute_round_budget(config).challenge_timeout_ms, proofs)
 
     async def require_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:
         state, slot = await self._find_slot(round_number, participant)

@@ -1,6 +1,6 @@
 """Compares the rate of this node's monotonic clock with those of its peers."""
 
-from collections import deque
+from collections import Counter, deque
 from statistics import median_low
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
@@ -9,6 +9,8 @@ MIN_SAMPLE_INTERVAL_S = FAILURE_TIMEOUT_S / 2
 MAX_SAMPLE_COUNT = 32  # The heartbeats' latency raises a rate that is measured over n intervals by 1/n as much.
 # Without a majority of slower clocks, either side may be wrong. A slow clock then lengthens a round at most 8 times.
 MIN_TIE_FACTOR = 1 / 8
+# Consecutive failed heartbeats that discard a peer's rate. A fast clock also shortens their timeout.
+MAX_FAILURE_COUNT = 4
 
 
 class ClockRates:
@@ -24,9 +26,11 @@ class ClockRates:
         self._samples: dict[int, deque[tuple[int, float, float]]] = {}
         self._max_rates: dict[int, float] = {}  # By peer: an upper bound of its seconds in one of this node's.
         self._stopped_nodes: set[int] = set()  # Their last two readings were equal.
+        self._failure_counts: Counter[int] = Counter()
 
     def record_reply(self, node_index: int, monotonic_ms: int, sent_at: float, received_at: float) -> None:
         """The peer's two readings enclose the interval between the requests, so no delay can lower its rate."""
+        del self._failure_counts[node_index]
         sample = monotonic_ms, sent_at, received_at
         samples = self._samples.setdefault(node_index, deque([sample], MAX_SAMPLE_COUNT))
         (first_ms, _, first_at), (previous_ms, previous_sent_at, previous_at) = samples[0], samples[-1]
@@ -49,6 +53,11 @@ class ClockRates:
         else:
             self._stopped_nodes.discard(node_index)
         self._update_factor()
+
+    def record_failure(self, node_index: int) -> None:
+        self._failure_counts[node_index] += 1
+        if self._failure_counts[node_index] >= MAX_FAILURE_COUNT:
+            self.remove_peer(node_index)
 
     def remove_peer(self, node_index: int) -> None:
         self._samples.pop(node_index, None)

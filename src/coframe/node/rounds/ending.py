@@ -28,7 +28,7 @@ from coframe.protocol.rounds import (
     Verdict,
 )
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
-from coframe.protocol.standings import list_charged_submissions
+from coframe.protocol.standings import apply_late_audits, list_charged_submissions
 from coframe.protocol.trust import TrustRoot
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -104,6 +104,7 @@ def build_report(
     combination: Combination,
     review: RoundReview | UnsetType,
     salt: str | None = None,
+    late_audits: tuple[str, ...] = (),
 ) -> RoundReport:
     """``standings`` are those before the round. Without ``salt``, the report gets a random one."""
     record, revision = state.require_record(), combination.revision
@@ -122,12 +123,15 @@ def build_report(
         combination.metrics,
         best_revision,
         rules.update_standings(
-            standings, record.round_number, list_charged_submissions(record, combination.skip, submissions)
+            apply_late_audits(standings, late_audits),
+            record.round_number,
+            list_charged_submissions(record, combination.skip, submissions),
         ),
         record.version,
         tuple(item for item in attempts if (item.participant, item.round_number) not in saved),
         review,
         affiliations=private_record.affiliations,
+        late_audits=late_audits or UNSET,
     )
     return rules.complete_report(report, history.penalties, history.shares, salt)
 
@@ -183,7 +187,10 @@ async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState,
     submissions, attempts = list_submissions(slots), await ledger.list_attempts(state.round_number)
     private_record, standings = await records.get_private_record(state), await records.get_standings(state)
     review = RoundReview({}, private_record.get_history())
-    report = build_report(state, private_record, standings, submissions, attempts, Combination(None, abort), review)
+    # With several regions, an abort changes no standing, and the next report lists the late audits.
+    late_audits = () if private_record.anchor_hash else await ledger.list_late_audits(state.round_number, standings)
+    arguments = standings, submissions, attempts, Combination(None, abort), review
+    report = build_report(state, private_record, *arguments, late_audits=late_audits)
     await records.store_message(report, state.round_number)
     if ended := await commit_ending(ledger, state, build_ending(report, state.head)[1]):
         logger.warning("round_aborted", round=state.round_number, message=abort.message)

@@ -6,13 +6,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from coframe.node.rounds.cross_check import compute_verdict_digest
-from coframe.node.rounds.timeouts import TIMEOUT_REASONS
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, Slot
 from coframe.protocol.answer_signatures import are_answers_signed, list_successive_keys
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Submission, Verdict
+from coframe.protocol.standings import TIMEOUT_REASONS
 from coframe.protocol.trust import TrustRoot
 
 

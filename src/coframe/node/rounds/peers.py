@@ -281,7 +281,7 @@ class Peers:
 
     def _record_times(self, node_index: int, reply: Heartbeat | None, sent_at: float) -> None:
         if reply is None or reply.monotonic_ms is UNSET:
-            self.clock_rates.remove_peer(node_index)
+            self.clock_rates.record_failure(node_index)
         else:
             self.clock_rates.record_reply(node_index, reply.monotonic_ms, sent_at, time.monotonic())
         self._view.correct_clock(self.clock_rates.correction_factor)

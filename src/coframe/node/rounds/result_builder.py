@@ -4,7 +4,7 @@ The node takes stripes from the other nodes of its region, and nothing from anot
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AsyncExitStack
 from functools import partial
 from typing import TypeVar
@@ -33,6 +33,7 @@ from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.gate_config import RoundReview
+from coframe.protocol.members import Standing
 from coframe.protocol.organizations import find_quorum_shortfall
 from coframe.protocol.rounds import Refusal, RefusedAttempt, RoundRecord
 from coframe.protocol.snapshots import will_be_snapshot
@@ -164,6 +165,10 @@ class ResultBuilder:
         attempts = await self._ledger.list_attempts(sealed.state.round_number)
         return _add_unsaved_slots(attempts, [slot for slot in sealed.active.table.slots.values() if not slot.is_saved])
 
+    async def _list_late_audits(self, sealed: SealedRound, standings: Mapping[str, Standing]) -> tuple[str, ...]:
+        await self._seals.wait_for_close(sealed.state)
+        return await self._ledger.list_late_audits(sealed.state.round_number, standings)
+
     async def _compute_ending(self, plan: Plan) -> tuple[RoundEnding, bool]:
         """Also return whether this node has stored every blob that the ending names."""
         sealed, times = await self._seals.read_sealed_round(plan.round_number), StageTimes()
@@ -180,12 +185,14 @@ class ResultBuilder:
         review_deltas = partial(rules.review_deltas, gates, context.record.get_history(), verdicts)
         review_task = start_task(self._compute_in_thread(f"the review of round {plan.round_number}", review_deltas))
         standings = await self._records.get_standings(state)
+        late_audits_task = start_task(self._list_late_audits(sealed, standings))
         if (shortfall := find_quorum_shortfall(verdicts.values(), active.record.quorum)) is not None:
             combination = Combination(None, shortfall)
         else:
             combination = await self._combine_round(sealed, plan, store, times)
         deltas_review = await times.measure_stage("review_s", review_task)
         attempts = await times.measure_stage("attempts_s", attempts_task)
+        late_audits = await late_audits_task
         salt = self._runtime.keys.get_data_key(plan.key_version).derive_bytes(
             "report salt", encode_message(state.secret)
         )
@@ -197,7 +204,7 @@ class ResultBuilder:
             return context.review_shares(review, accepted, update, combination.metrics, omitted_sites, roster)
 
         def encode_report() -> tuple[bytes, RoundEnding]:
-            arguments = standings, submissions, attempts, combination, review_result(), salt.hex()
+            arguments = standings, submissions, attempts, combination, review_result(), salt.hex(), late_audits
             return build_ending(build_report(state, context.record, *arguments), state.head)
 
         async def store_report() -> RoundEnding:

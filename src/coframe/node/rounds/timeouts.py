@@ -23,9 +23,9 @@ from coframe.protocol.encoding import Count, Message, decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.signatures import Signed
+from coframe.protocol.standings import TIMEOUT_REASONS
 
 TIMEOUTS_PATH = "/timeouts"
-TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 KEY_WITHDRAWN = Refusal(
     Reason.KEY_WITHDRAWN, "an administrator revoked or replaced the site's key before it had answered every challenge"
 )

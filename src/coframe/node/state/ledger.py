@@ -36,6 +36,7 @@ from coframe.node.state.change_records import (
 )
 from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.node.state.enrollments import ENROLLMENTS_PREFIX, EnrollmentRecords
+from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX, LateAudit, select_passed_sites
 from coframe.node.state.node_set import NODE_REQUEST_KEY
 from coframe.node.state.reader_records import READER_CHANGE_PREFIX, build_reader_records
 from coframe.protocol.administration import CarryoverClaim, build_first_anchor
@@ -184,6 +185,11 @@ class RoundState(Message, frozen=True):
     @property
     def ended_round_number(self) -> int:
         return self.result.round_number if self.result else 0
+
+    @property
+    def next_report_round(self) -> int:
+        """The round whose report lists what is recorded now. A closed round's report no longer changes."""
+        return self.round_number + (self.phase != "open")
 
     @property
     def position(self) -> tuple[int, int, bool]:
@@ -457,14 +463,14 @@ class Ledger:
 
         An attempt after a round's close belongs to the next report, so a closed round's attempts never change.
         """
-        report_round = state.round_number + (state.phase != "open")
+        report_round = state.next_report_round
         age = "current" if attempt.round_number == report_round else "earlier"
         key = f"{format_numbered_key(ATTEMPT_PREFIX, report_round)}/{attempt.participant}/{age}"
         return await self._metadata.transact(_build_state_conditions(state), {key: encode_message(attempt)})
 
     async def get_earlier_attempt(self, state: RoundState, participant: str) -> RefusedAttempt | None:
         """Return the site's attempt at a closed round that ``record_attempt`` would replace in ``state``."""
-        prefix = format_numbered_key(ATTEMPT_PREFIX, state.round_number + (state.phase != "open"))
+        prefix = format_numbered_key(ATTEMPT_PREFIX, state.next_report_round)
         return await self._get_message(f"{prefix}/{participant}/earlier", RefusedAttempt)
 
     async def list_attempts(self, report_round: int | None = None) -> list[RefusedAttempt]:
@@ -482,6 +488,29 @@ class Ledger:
         value = await self._metadata.get_local(STATE_KEY)
         state = None if value is None else decode_message(value, RoundState)
         return state is not None and (state.round_number, state.phase) == (round_number, "closed")
+
+    # Late audits.
+
+    async def get_late_audit(self, participant: str) -> bytes | None:
+        return await self._metadata.get(LATE_AUDIT_PREFIX + participant)
+
+    async def swap_late_audit(
+        self, state: RoundState, participant: str, previous: bytes | None, audit: LateAudit
+    ) -> bool:
+        """It fails unless ``state`` is current, so an audit whose charge has become final replaces no later one."""
+        key = LATE_AUDIT_PREFIX + participant
+        expected = _build_state_conditions(state) | {key: previous}
+        return await self._metadata.transact(expected, {key: encode_message(audit)})
+
+    async def list_late_audits(self, report_round: int, standings: Mapping[str, Standing]) -> tuple[str, ...]:
+        """Return ``RoundReport.late_audits``. The caller must know that round ``report_round`` has closed."""
+        if self._keys is None or not any(standing.timeout_round for standing in standings.values()):
+            return ()
+        if await self._is_locally_closed(report_round):
+            records = await self._metadata.get_local_range(compute_prefix_range(LATE_AUDIT_PREFIX))
+        else:
+            records = await self._metadata.get_prefix(LATE_AUDIT_PREFIX)
+        return await asyncio.to_thread(select_passed_sites, self._keys.trust_root, records, standings, report_round)
 
     # Slots.
 

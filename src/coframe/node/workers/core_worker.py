@@ -33,6 +33,7 @@ from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.cross_check import ATTESTATIONS_PATH
 from coframe.node.rounds.estimates import estimate_round_times
+from coframe.node.rounds.late_verifier import LATE_AUDIT_PATH, LateAuditVerifier
 from coframe.node.rounds.leadership import resign_while_remote, resign_while_slow
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
@@ -116,6 +117,7 @@ class CoreWorker:
             **prefetcher.get_routes(),
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),
             TIMEOUTS_PATH: timeouts.handle_request,
+            LATE_AUDIT_PATH: LateAuditVerifier(runtime.blobs, view, records, self._follower.memory).handle_request,
             PROPOSAL_PATH: record_builder.handle_proposal,
             HEARTBEAT_PATH: self._handle_heartbeat,
             WORKER_REPORT_PATH: self._handle_worker_report,

@@ -1,0 +1,45 @@
+"""A real site that restarts after its audit has timed out, in a pool of three regions."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.protocol.errors import Reason
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.options import SiteOptions
+from tests.administration.test_delta_access import run_replay
+from tests.support.blocking_pool import start_pool
+from tests.support.definitions import create_short_definition
+
+pytestmark = pytest.mark.xdist_group("late_audit")
+
+
+@pytest.mark.parametrize("delta_access", ["restricted", "open"])
+def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, delta_access):
+    async def abandon_audit(site) -> None:
+        await site.submit(await site.prepare_submission(await site.wait_for_round()))
+
+    async def run_first_round() -> None:
+        await asyncio.gather(abandon_audit(pool.sites["late"]), pool.sites["timely"].run_round())
+
+    definition = create_short_definition(1)
+    config = replace(definition.config, rounds=replace(definition.config.rounds, challenge_timeout_ms=5000))
+    with start_pool(tmp_path, dataclasses.replace(definition, config=config), 3) as pool:
+        for name in ("late", "timely"):
+            pool.add_site(name)
+            pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
+        pool.run_command("configure", f"--set=delta_access={delta_access}")
+        pool.open_round()
+        pool.run_coroutine(run_first_round())
+        timely = pool.sites["timely"]
+        secret = pool.run_coroutine(timely.pool.get_report_extract(1)).secret
+        assert not isinstance(secret, str)
+
+        entry = pool.run_coroutine(pool.sites["late"].run_round())
+        assert (entry.round_number, entry.verdict.refusal.reason) == (1, Reason.AUDIT_TIMEOUT)
+        report = pool.run_round()
+        assert (report.late_audits, report.standings) == (("late",), {})
+        for directory in (pool.admin_directory, timely.store.directory, pool.sites["late"].store.directory):
+            run_replay(directory)

@@ -1,0 +1,181 @@
+"""A timeout's charge is removed once the site has answered after the round, and only if those answers pass."""
+
+import math
+from collections.abc import Awaitable, Callable
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.client.transport import PoolClient
+from coframe.node.api.slots import SlotTransitions
+from coframe.node.rounds.timer import RoundTimer
+from coframe.node.state.ledger import Ledger
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.challenges import SecretProofs
+from coframe.protocol.encoding import FORMAT_VERSION, encode_message, hash_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.late_audits import LATE_ANSWERS_PATH, LateAnswers, LateAuditStatus
+from coframe.protocol.members import Standing
+from coframe.protocol.rounds import Refusal, RoundReport
+from coframe.protocol.standings import ROUND_TIMEOUT_ALLOWANCE
+from tests.deterministic.checker import Checker
+from tests.deterministic.loop import PROCESS, Process
+from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.scenario import Behavior, Scenario
+from tests.deterministic.schedule import run_scenario, start_pool
+from tests.deterministic.sites import abort_newest_round, create_client
+from tests.deterministic.test_signatures import POLICY
+from tests.deterministic.world import SITE_HOST, World, poll_until
+
+REGIONS = tuple("aabbc")
+ROUND_TIMEOUT_S = 60
+SERIES_LENGTH = ROUND_TIMEOUT_ALLOWANCE + 2  # In version 5, the last of these timeouts suspends the site.
+
+
+def run_rounds(
+    behaviors: tuple[Behavior, ...],
+    round_count: int,
+    regions: tuple[str, ...] = REGIONS,
+    act_as_site: Callable[[SimulatedPool, list[RoundReport]], Awaitable[None]] | None = None,
+) -> list[RoundReport]:
+    reports: list[RoundReport] = []
+
+    async def run_pool(pool: SimulatedPool, scenario: Scenario) -> None:
+        checker, _ = await start_pool(pool, scenario, round_count)
+        assert await poll_until(lambda: round_count in checker.reports, round_count * ROUND_TIMEOUT_S)
+        reports.extend(checker.reports.values())
+        if act_as_site is not None:
+            await Process("site", SITE_HOST).start_task(act_as_site(pool, reports))
+
+    scenario = Scenario("", len(regions), 1, FORMAT_VERSION, POLICY, behaviors, (), regions=regions)
+    if (violation := run_scenario(World(0, len(regions)), scenario, run_pool).violation) is not None:
+        raise violation
+    return reports
+
+
+def drop_answers(monkeypatch: pytest.MonkeyPatch, name: str, exchange_index: int, last_round: float = math.inf) -> None:
+    """The nodes tell site ``name`` that its audit is complete, and do not record that answer."""
+    append_answer, report_violation = SlotTransitions.append_answer, Checker.report_violation
+
+    async def drop_answer(transitions, state, slot, answer, *arguments):
+        if (slot.participant, len(slot.answers)) == (name, exchange_index) and state.round_number <= last_round:
+            return state, replace(slot, answers=(*slot.answers, *[answer] * (EXCHANGE_COUNT - exchange_index)))
+        return await append_answer(transitions, state, slot, answer, *arguments)
+
+    def ignore_timeout(checker: Checker, kind: str, message: str) -> None:
+        if kind != "honest penalty":
+            report_violation(checker, kind, message)
+
+    monkeypatch.setattr(SlotTransitions, "append_answer", drop_answer)
+    monkeypatch.setattr(Checker, "report_violation", ignore_timeout)
+
+
+def list_reasons(reports: list[RoundReport], name: str) -> list[Reason | None]:
+    verdicts = [item.verdict for report in reports for item in report.submissions if item.participant == name]
+    return [verdict.refusal and verdict.refusal.reason for verdict in verdicts]
+
+
+@pytest.mark.parametrize("regions", [REGIONS, tuple("aaa"), tuple("a")], ids="".join)
+@pytest.mark.parametrize("exchange_index", range(EXCHANGE_COUNT))
+def test_answers_that_the_receiving_host_drops_are_no_offense(monkeypatch, regions, exchange_index):
+    drop_answers(monkeypatch, "honest0", exchange_index, last_round=3)
+    reports = run_rounds((Behavior.HONEST,) * 2, 4, regions)
+    assert list_reasons(reports, "honest0") == [Reason.AUDIT_TIMEOUT] * 3 + [None]
+    assert [report.late_audits or () for report in reports] == [(), *[("honest0",)] * 3]
+    assert reports[-1].standings == {}
+
+
+@pytest.mark.parametrize("region", "abc")
+def test_host_that_drops_its_late_audit_writes_cannot_keep_the_charge(monkeypatch, region):
+    swap_late_audit, dropped = Ledger.swap_late_audit, {}
+
+    async def drop_write(ledger, state, name, previous, audit):
+        if REGIONS[PROCESS.get().host] != region:
+            return await swap_late_audit(ledger, state, name, previous, audit)
+        dropped[name] = encode_message(audit)
+        return True
+
+    async def get_dropped_write(ledger, name):
+        is_hostile = REGIONS[PROCESS.get().host] == region
+        return dropped[name] if is_hostile and name in dropped else await get_late_audit(ledger, name)
+
+    get_late_audit = Ledger.get_late_audit
+    monkeypatch.setattr(Ledger, "swap_late_audit", drop_write)
+    monkeypatch.setattr(Ledger, "get_late_audit", get_dropped_write)
+    drop_answers(monkeypatch, "honest0", 0, last_round=1)
+    reports = run_rounds((Behavior.HONEST,) * 2, 3)
+    assert "honest0" in reports[0].standings and reports[-1].standings == {}
+
+
+def blame_nodes(_timer: RoundTimer, _step: object, refusal: Refusal) -> Refusal:
+    return Refusal(Reason.ROUND_TIMEOUT, refusal.message)
+
+
+def test_honest_site_that_the_nodes_delay_in_18_rounds_gets_no_offense(monkeypatch):
+    monkeypatch.setattr(RoundTimer, "_excuse_slow_answer", blame_nodes)
+    drop_answers(monkeypatch, "honest0", 1)
+    reports = run_rounds((Behavior.HONEST,) * 2, SERIES_LENGTH, tuple("abc"))
+    assert list_reasons(reports, "honest0") == [Reason.ROUND_TIMEOUT] * SERIES_LENGTH
+    expected = [{"honest0": Standing(timeout_round=number)} for number in range(1, SERIES_LENGTH + 1)]
+    assert [report.standings for report in reports] == expected
+
+
+def test_forger_that_delays_every_audit_of_its_rounds_is_suspended(monkeypatch):
+    monkeypatch.setattr(RoundTimer, "_excuse_slow_answer", blame_nodes)
+    drop_answers(monkeypatch, "honest1", 1)
+    reports = run_rounds((Behavior.SILENT, Behavior.HONEST), 4, tuple("abc"))
+    assert list_reasons(reports, "silent0") == [Reason.ROUND_TIMEOUT] * 3
+    assert {name: item.suspension_count for name, item in reports[-1].standings.items()} == {"silent0": 1, "honest1": 0}
+
+
+@pytest.mark.parametrize("regions", [tuple("aaa"), tuple("abc")], ids="".join)
+def test_abort_charges_no_audit_that_the_site_has_completed(monkeypatch, regions):
+    async def abort_second_round(pool: SimulatedPool, scenario: Scenario) -> None:
+        checker, _ = await start_pool(pool, scenario, 3)
+        assert await poll_until(lambda: (slot := checker._slots[2].get("honest0")) and slot.verdict, ROUND_TIMEOUT_S)
+        await Process("admin", SITE_HOST).start_task(abort_newest_round(create_client(pool, "admin")))
+        assert await poll_until(lambda: 3 in checker.reports, ROUND_TIMEOUT_S)
+        assert "honest0" in checker.reports[1].standings and checker.reports[2].skip.reason is Reason.ROUND_ABORTED
+        assert "honest0" not in checker.reports[3].standings
+
+    monkeypatch.setattr(RoundTimer, "_excuse_slow_answer", blame_nodes)
+    drop_answers(monkeypatch, "honest0", 1, last_round=1)
+    scenario = Scenario("", 3, 1, FORMAT_VERSION, POLICY, (Behavior.HONEST, Behavior.SILENT), (), regions=regions)
+    assert run_scenario(World(0, 3), scenario, abort_second_round).violation is None
+
+
+def test_forged_late_answer_removes_no_charge(monkeypatch):
+    drop_answers(monkeypatch, "forger0", EXCHANGE_COUNT - 1)
+    reports = run_rounds((Behavior.FORGER, Behavior.HONEST), 3)
+    assert list_reasons(reports, "forger0") == [Reason.AUDIT_TIMEOUT] * 2
+    assert not any(report.late_audits for report in reports) and reports[-1].standings["forger0"].suspension_count == 1
+
+
+async def post_answers(client: PoolClient, report: RoundReport, *contents: bytes) -> LateAuditStatus:
+    (commitment,) = (item.commitment for item in report.submissions if item.participant == client.credentials.name)
+    number = report.record.round_number
+    answers = tuple(describe_blob(BlobKind.SUBMISSION, number, content) for content in contents)
+    signed = client.credentials.key.sign_message(LateAnswers(hash_message(commitment.message), answers))
+    return await client.request("POST", LATE_ANSWERS_PATH.format(round_number=number), LateAuditStatus, signed)
+
+
+def test_late_audit_has_one_draw_of_each_challenge():
+    async def search_for_answers(pool: SimulatedPool, reports: list[RoundReport]) -> None:
+        client, report = create_client(pool, "silent0"), reports[-1]
+        extract = await client.get_report_extract(1)
+        assert isinstance(extract.secret, SecretProofs) and report.secret.encode() not in encode_message(extract)
+        assert len((await post_answers(client, report)).proofs) == 1
+        assert len((await post_answers(client, report, b"first")).proofs) == 2
+        with pytest.raises(RefusalError, match=Reason.CONFLICTING_ANSWER):
+            await post_answers(client, report, b"second")
+
+    run_rounds((Behavior.SILENT, Behavior.HONEST), 1, act_as_site=search_for_answers)
+
+
+def test_next_delta_makes_a_timeout_final():
+    async def answer_first_round(pool: SimulatedPool, reports: list[RoundReport]) -> None:
+        with pytest.raises(RefusalError, match="owes no audit of round 1"):
+            await post_answers(create_client(pool, "silent0"), reports[0])
+
+    run_rounds((Behavior.SILENT, Behavior.HONEST), 2, act_as_site=answer_first_round)
