@@ -8,9 +8,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - `merge_chains` can lower the region threshold to 1 without `--allow-one-region`, if the outdated copy has one node and trial restores have raised its number.
 - `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
 - A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
-- A revert's fallback to an ancestor, and the recovery, do not compare the archive's markers.
 - A counter, or a dataset of times, with an arbitrary name is not recognized.
-- A recovery that cannot recompute a lost update reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
+- A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Once a site's logs grow, it scores the held-out originals again whose near copies it has trained on. Copying the directory of a site of 0.3.0 resets the file time that the check for renumbered episodes reads.
@@ -24,7 +23,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - Equally slow disks cause five times the traffic between regions. Seen. A region stayed excluded for over 80 s after its links were restored. Seen.
 - With two of three nodes paused, a command fails after 35 s, and names a silent connection instead of the quorum. With a region lost, `pool explain` takes 12 s, and enrolling 1,500 sites 32 s. Seen.
 - A site once logged "Fatal error on SSL protocol" and "Session is closed", without an effect on its rounds.
-- A reference delta whose pieces decode to another hash is never proven absent, so its round waits for a revocation and an abort.
 - A removal of nodes without room cannot be cancelled once the nodes drain, and its pending step never names the full disks. Seen once.
 - `replace-node`, killed during its revocation, cannot be repeated with the same output directory.
 - 2,000 stored changes with long targets may exceed a snapshot's transaction.

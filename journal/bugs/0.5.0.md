@@ -276,3 +276,5 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | A lead, or a find in or during a fix | fixed | [whole-sums-skip-lost-sites](whole-sums-skip-lost-sites.md) |
 | A lead, or a find in or during a fix | fixed | [links-of-previous-node-set](links-of-previous-node-set.md) |
 | A lead, or a find in or during a fix | fixed | [repeated-plan-names-partner](repeated-plan-names-partner.md) |
+| A lead, or a find in or during a fix | fixed | [corrupt-reference-blocks-round](corrupt-reference-blocks-round.md) |
+| A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |

@@ -18,3 +18,8 @@ Its payload, and not only its slot, is then on the absent node and that site alo
 The start goes through the sites' recovery, which prevents a fork.
 
 **Test.** The expected failure `tests/known_issues/test_lost_data.py::test_receipt_survives_an_old_disk_beside_an_absent_node`
+
+**Since the [round copies](restore-loses-ended-rounds.md)** an *ended* round that only the absent node has returns with its report and deltas, and the open round after it continues (`test_round_copies.py::test_round_that_only_an_absent_node_has_replays_after_trust_disk`).
+
+**Why no fix exists for the rest.** The delta's only copies are on an absent node and an absent site. The round can wait for one of them, which is the default without `--trust-disk`, or end without it. Its report is then signed and final,
+and a site that returns later is told `round_lost` and gets no penalty. Uploading a pending delta together with the promise would pass the expected failure, but a daemon that promises already uploads it when the pool resumes, so no user would gain.

@@ -27,7 +27,7 @@ from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Measurements
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import Federation
-from coframe.storage.blobs.fetching import AbsentFromMajorityError
+from coframe.storage.blobs.fetching import AbsentFromMajorityError, CorruptBlobError
 from tests.aggregation.test_shares import OffsetSite, definition, draw_vector  # noqa: F401
 from tests.node.test_ledger import build_slot
 
@@ -221,6 +221,13 @@ async def test_site_whose_reference_is_only_unreadable_is_not_omitted(federation
     region = Region(federation, (0,))
     region.contents[region.context.record.get_history().shares.sites[region.sites[-1]].payload] = error
     assert await region.nodes[0].find_lost_sites(select_accepted_sites(region, SITE_COUNT - 1)) == []
+
+
+async def test_reference_whose_pieces_give_another_hash_is_omitted(federation):
+    region = Region(federation, (0,))
+    payload = region.context.record.get_history().shares.sites[region.sites[-1]].payload
+    region.contents[payload] = CorruptBlobError("its pieces give another hash")
+    assert await region.nodes[0].find_lost_sites(select_accepted_sites(region, SITE_COUNT - 1)) == region.sites[-1:]
 
 
 async def test_reference_that_a_wrong_archive_lacks_is_not_omitted(federation):

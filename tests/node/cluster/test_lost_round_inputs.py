@@ -41,11 +41,24 @@ async def test_flipped_bit_costs_no_round(pool_path, name, is_round_open):
         report = await run_two_rounds(pool, is_round_open)
         for path in list_blob_files(pool, report.revision.update if name == "update" else report.record.roster):
             flip_bit(path)
+        pool.remove_kept_rounds()
         async with LocalCluster(pool_path):
             assert (await recover_pool(pool, "abcd")).lost_round_count == 0
             await pool.run_round(3, "abc")
             assert (await pool.administrator.get_round()).record.message.previous_update == report.revision.update
             assert not (await replay_pool(pool.administrator, 1)).lost_rounds
+
+
+async def test_open_round_continues_with_the_update_from_a_sites_copy(pool_path):
+    async with PoolFixture(pool_path, 1, quorum=3) as pool:
+        report = await run_two_rounds(pool, opens_next_round=True)
+        for blob in (report.revision.update, report.submissions[0].payload):
+            for path in list_blob_files(pool, blob):
+                path.unlink()
+        async with LocalCluster(pool_path):
+            assert (await recover_pool(pool, "abcd")).lost_round_count == 0
+            record = (await pool.administrator.get_round()).record.message
+            assert (record.round_number, record.previous_update) == (3, report.revision.update)
 
 
 @pytest.mark.parametrize("regions", [(), ("x", "y", "z")], ids=["one_region", "three_regions"])
@@ -55,6 +68,7 @@ async def test_round_keeps_its_report_if_its_update_cannot_be_recomputed(pool_pa
         for blob in (report.revision.update, report.submissions[0].payload):
             for path in list_blob_files(pool, blob):
                 path.unlink()
+        pool.remove_kept_rounds()
         async with LocalCluster(pool_path):
             status = await recover_pool(pool, "abcd")
             assert (status.lost_round_count, status.weights_revision) == (0, 2)

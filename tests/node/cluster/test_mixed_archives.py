@@ -19,6 +19,7 @@ from coframe.node.state.archives import (
 )
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason, UnavailableError
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME, WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import DirectoryArchive
 from coframe.storage.blobs.options import StorageOptions
@@ -27,7 +28,7 @@ from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.storage.blobs.s3_server import S3Server
 from tests.support.pool import PoolFixture
 from tests.support.submissions import expect_refusal
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_for_log, wait_until
 
 
 async def test_node_without_the_archive_leaves_an_absent_blob_to_the_others(pool_path, tmp_path):
@@ -192,3 +193,32 @@ async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(p
                 return status is not None and "another archive or an outdated copy" in (status.last_error or "")
 
             await wait_until(is_archive_named)
+
+
+async def test_recovery_gives_up_no_weights_while_it_has_a_wrong_archive(pool_path, tmp_path):
+    for name in ("archive", "other"):
+        (tmp_path / name / "v1").mkdir(parents=True)
+    storage = StorageOptions(archive_url=str(tmp_path / "archive"), local_round_count=1)
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+    async with PoolFixture(pool_path, 1, 1, options=options) as pool:
+        async with LocalCluster(pool_path) as cluster, open_metadata(cluster.get_node_directory(0)) as store:
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(1)
+            await pool.run_round(2)
+            await wait_until(lambda: store.get(POOL_MARKER_KEY))
+            await pool.wait_for_finality()
+        for name in (WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
+            (pool.sites["a"].store.work_directory / name).unlink()
+        path = (cluster := restore_cluster(pool)).get_node_directory(0).path
+        save_settings(
+            path, replace(read_settings_file(path), storage=replace(storage, archive_url=str(tmp_path / "other")))
+        )
+        async with cluster:
+            pool.connect_witnesses("a")
+            pool.witness.start()
+            await wait_for_log(cluster, 0, "another archive or an outdated copy")
+            assert "pool_resumed" not in cluster.get_log_path(0).read_text()
+        save_settings(path, replace(read_settings_file(path), storage=storage))
+        async with LocalCluster(cluster.directory):
+            assert (await recover_pool(pool, "a")).weights_revision >= 1

@@ -49,6 +49,7 @@ class ChainChanges:
     revert_to: int | None
     recovered_numbers: set[int] = field(default_factory=set)  # The new revisions whose weights the pool has.
     supplied_results: Sequence[RoundResult] = ()  # From the sites' copies. They follow the kept ones.
+    missing_round: int = 0  # The first ended round whose copy the recovery lacks, or 0.
 
 
 def link_chain(stored: Sequence[Revision], head: Revision, headers: Iterable[Revision]) -> tuple[list[Revision], int]:
@@ -218,7 +219,6 @@ class ChainPlanner:
         if head_senders:  # The other sites confirm it by sending it too.
             first_revision = known_head.number + 1
         revert_to = (await self._ledger.get_settings()).revert_to
-        ended_round_number = target.ended_round_number
         changes, missing_weights, lacks_headers = None, list[BlobRef](), False
         if not await self._is_stored(stored, target) or await self._lacks_newest_blobs(stored, revert_to):
             revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
@@ -234,9 +234,7 @@ class ChainPlanner:
             )
             target, revert_to = changes.state, changes.revert_to
         has_fork = any(is_unlogged_sibling(header, target.head) for header in sent_headers)
-        missing_round = next(
-            (item for item in (changes.lost_rounds[:1] if changes else ()) if item <= ended_round_number), 0
-        )
+        missing_round = changes.missing_round if changes and not lacks_headers else 0
         has_needs = first_revision is not None or bool(missing_weights) or missing_round > 0
         plan = RecoveryPlan(
             stored_revision=stored.head.number,
@@ -252,7 +250,7 @@ class ChainPlanner:
             lacks_headers=lacks_headers,
             has_fork=has_fork,
             head_senders=tuple(sorted(head_senders)) if head_senders else UNSET,
-            missing_round=UNSET if lacks_headers or not missing_round else missing_round,
+            missing_round=missing_round or UNSET,
         )
         return plan, changes
 
@@ -374,6 +372,11 @@ class ChainPlanner:
         if needs_opening and last_result is not None and not await self._can_follow(last_result):
             # The report stays as it is. A round that reverts reads neither its best revision nor its update.
             revert_to = (best if carryover.history.reverts_to_best else base).number
+        missing_round = first_lost_round if first_lost_round <= target.ended_round_number else 0
+        if last_result is not None and last_result.skip is None:
+            update = chain[last_result.head_revision].update
+            if update is not None and not await has_blob(self._blobs, update, is_majority_sufficient=True):
+                missing_round = last_result.round_number  # Its update is the next round's momentum.
         changes = ChainChanges(
             state=state,
             chain=chain,
@@ -387,6 +390,7 @@ class ChainPlanner:
             revert_to=revert_to,
             recovered_numbers=finder.list_recovered_numbers(),
             supplied_results=supplied_results,
+            missing_round=missing_round,
         )
         return changes, finder.missing
 

@@ -32,7 +32,7 @@ class RecoveryPlan(Message, frozen=True):
     # If the head is of such a release and only sites hold it: who has sent it, and how many organizations must too.
     head_senders: tuple[str, ...] | UnsetType = UNSET
     missing_confirmation_count: Count | UnsetType = UNSET
-    missing_round: Count | UnsetType = UNSET  # The first lost round that has ended, so a site may have its copy.
+    missing_round: Count | UnsetType = UNSET  # The first ended round whose copy a site should supply.
 
 
 class Serving(Message, frozen=True, tag="serving"):

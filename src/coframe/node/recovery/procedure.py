@@ -43,6 +43,7 @@ from coframe.node.recovery.replies import ReplyTable
 from coframe.node.recovery.unlogged_heads import FIRST_LOGGED_VERSION, count_missing_confirmations
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state import ledger
+from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.ledger import Ledger, RoundState, Slot, advance_settings, build_slot_record, format_numbered_key
 from coframe.node.state.node_set import repeat_node_request
 from coframe.node.state.records import Records
@@ -217,6 +218,11 @@ class Recovery:
         if (plan.head_hash, plan.weights_revision) != (mode.plan.head_hash, mode.plan.weights_revision):
             await writer.commit(state.apply_event(InputChanged()), {})  # The witnesses answered for another plan.
             return
+        if plan.needs is not None and plan.needs.weights:  # The pool is about to give them up.
+            runtime = self._runtime
+            await ArchiveMarkers(
+                runtime.metadata, self._log, runtime.blobs, runtime.identity.pool_id
+            ).require_pool_archive()
         stored = round_state = await self._ledger.get_state()
         is_continued = stored.phase != "ended" and (changes is None or changes.state == stored)
         slots = await self._ledger.list_slots(stored.round_number) if is_continued else []

@@ -27,6 +27,7 @@ from coframe.protocol.gate_config import Measurements
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Submission, Verdict, select_accepted
 from coframe.storage.blobs import BlobStore
+from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.blobs.presence import find_blob
 
 MAX_CONCURRENCY = 8
@@ -153,7 +154,9 @@ class FillSum:
             with suppress(CoframeError, OSError):
                 if (content := await prefetch) is not None:
                     return content
-        return await find_blob(self._blobs, blob)
+        with suppress(CorruptBlobError):  # Every node has answered, and no choice of pieces gives the blob.
+            return await find_blob(self._blobs, blob)
+        return None
 
     @asynccontextmanager
     async def hold_fills(

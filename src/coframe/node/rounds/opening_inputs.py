@@ -12,6 +12,7 @@ from coframe.node.recovery.chain_plan import lacks_next_inputs
 from coframe.node.recovery.inputs import MAX_BATCH_RECORD_COUNT
 from coframe.node.rounds.carryover_check import check_carryover
 from coframe.node.runtime import NodeRuntime
+from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.change_records import (
     ANCHOR_KEY,
     AUTHORITY_PREFIX,
@@ -177,6 +178,9 @@ class InputReader:
         while stored.revert_to is not None and revision.number > stored.revert_to:
             if await has_blob(self._runtime.blobs, revision.weights, is_majority_sufficient=True):
                 break
+            runtime = self._runtime
+            markers = ArchiveMarkers(runtime.metadata, self._ledger.log, runtime.blobs, runtime.identity.pool_id)
+            await markers.require_pool_archive()
             await self._checker.check_revisions([revision])
             revision = await self._records.get_revision(state, revision.base_revision)
         return replace(stored, revert_to=revision.number if is_revert or revision.number != head_number else None)

@@ -121,6 +121,16 @@ class ArchiveMarkers:
             return "the pool is recovering the record that identifies its archive"
         return await self._describe_conflict(await self._metadata.get_prefix(ARCHIVE_PREFIX))
 
+    async def require_pool_archive(self) -> None:
+        """Raise ``UnavailableError`` if this node's archive is another than the pool's, which may have a missing blob.
+
+        In a recovery, the adopted log's records must be installed.
+        """
+        if self._blobs.archive is not None:
+            records = await self._metadata.get_prefix(ARCHIVE_PREFIX)
+            if conflict := self._describe_missing_marker(records, await self._blobs.archive.list_markers()):
+                raise UnavailableError(conflict)
+
     async def prepare_eviction(self, ended_round_number: int) -> None:
         """Raise ``UnavailableError`` unless this node has the pool's archive, and record that it gets more blobs."""
         if not (await self._log.refresh()).is_serving:
@@ -157,18 +167,24 @@ class ArchiveMarkers:
             and (key := f"{NODE_MARKER_PREFIX}{index}") in records
         }
 
+    def _describe_missing_marker(self, records: Mapping[str, bytes], markers: Iterable[str]) -> str | None:
+        if (pool_marker := _get_pool_marker(records)) is None or pool_marker.is_covered(_parse_pool_markers(markers)):
+            return None
+        return (
+            f"the archive {self._blobs.options.archive_url} of node {self._node_index} lacks "
+            f"{MARKER_PREFIX}/{pool_marker.name}, so it is another archive or an outdated copy, and the node evicts "
+            "nothing; correct archive_url, or copy all of the pool's archive into this one, or, if that is lost, "
+            "create an empty object with this key"
+        )
+
     async def _describe_conflict(self, records: Mapping[str, bytes]) -> str | None:
         url, archives = self._blobs.options.archive_url, list_archives(records, self._node_count)
         archives[self._node_index] = encode_archive_url(url)  # This node's own record may be outdated.
         if (conflict := describe_missing_archive(archives, self._node_index)) or self._blobs.archive is None:
             return conflict
         markers, other_markers = await self._blobs.archive.list_markers(), self._get_other_markers(records)
-        if (pool_marker := _get_pool_marker(records)) and not pool_marker.is_covered(_parse_pool_markers(markers)):
-            return (
-                f"the archive {url} of node {self._node_index} lacks {MARKER_PREFIX}/{pool_marker.name}, so it is "
-                "another archive or an outdated copy, and the node evicts nothing; correct archive_url, or copy all of "
-                "the pool's archive into this one, or, if that is lost, create an empty object with this key"
-            )
+        if conflict := self._describe_missing_marker(records, markers):
+            return conflict
         absent_nodes = [index for index, marker in other_markers.items() if marker not in markers]
         if absent_nodes and 2 * (1 + len(other_markers) - len(absent_nodes)) <= self._node_count:
             return (
