@@ -1,7 +1,7 @@
 # The bugs of 0.5.0
 
 Every bug that was found in 0.5.0 or in its fixes, with its outcome. Each entry says who found it, how it showed, the cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) describe what is open.
-An ID names a tester's report and a number in it. The reports named `second` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
+An ID names a tester's report and a number in it. The reports named `second` and `third` are of later testers, and `known` lists what the journal and the tests of 0.5.0 already admitted. Two IDs with one entry are one bug. [The leads](0.5.0-leads.md) are listed apart.
 
 | ID | Outcome | Entries |
 |---|---|---|
@@ -153,6 +153,7 @@ An ID names a tester's report and a number in it. The reports named `second` are
 | second operator 5 | fixed | [interrupted-authority-blocks-certification](interrupted-authority-blocks-certification.md) |
 | second operator 6 | fixed | [full-restored-disk-blames-sites](full-restored-disk-blames-sites.md) |
 | second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
+| third clients 1 | fixed | [balancer-keeps-wrong-node](balancer-keeps-wrong-node.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
 | known 3 | fixed | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |

@@ -101,10 +101,7 @@ class Operator:
         if name == "restore":
             await self.cluster.stop()
             if self.offline_directory:  # The manual asks for the latest ``admin/``.
-                ignore = shutil.ignore_patterns("root-key*")
-                shutil.copytree(
-                    self.directory / "admin", self.offline_directory / "admin", ignore=ignore, dirs_exist_ok=True
-                )
+                shutil.copytree(self.directory / "admin", self.offline_directory / "admin", dirs_exist_ok=True)
         try:
             await self.run_program("pool", *arguments)
         except RefusedCommandError:
@@ -156,6 +153,7 @@ async def test_pool_publishes_and_replays_after_two_commands(tmp_path: Path, fir
     definition = create_short_definition(1, 5 if "upgrade" in (first, second) else FORMAT_VERSION)
     async with KeyPool(tmp_path / "pool", 3, definition=definition, starts_witness=False) as pool:
         await pool.start_nodes()
+        pool.root_key_path = pool.root_key_path.rename(tmp_path / "root-key.json")  # `cluster up` would use it too.
         await pool.add_site("a")
         site, operator = pool.sites["a"], Operator(pool)
         site.options = dataclasses.replace(site.options, disclosure_limits=DisclosurePolicy(allow_any_network=True))
@@ -164,13 +162,14 @@ async def test_pool_publishes_and_replays_after_two_commands(tmp_path: Path, fir
         hashes = await operator.publish_round()
         assert await operator.run_command("backup")
         shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data", "*.sock:0"))
+        shutil.copy(pool.root_key_path, tmp_path / "offline-root-key.json")
 
         assert await operator.run_command(first)
         if random.Random(f"{first} {second} {root_key_copy}").random() < 0.5:
             hashes = await operator.publish_round()
         if root_key_copy == "offline":
             operator.offline_directory = tmp_path / "offline"
-            operator.root_key_path = tmp_path / "offline/admin/root-key.json"
+            operator.root_key_path = tmp_path / "offline-root-key.json"
         if not await operator.run_command(second):
             assert root_key_copy == "offline" or (first, second) in EXPECTED_REFUSALS
 

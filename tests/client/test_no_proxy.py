@@ -52,7 +52,8 @@ async def test_only_the_exempt_node_is_reached_directly(monkeypatch, is_exempt_f
         identity = PoolIdentity("0" * 64, tuple(sorted(expected, reverse=not is_exempt_first)), None)
         options = build_client_options(NetworkSettings(), identity, None)
         client = ClientState(Credentials(identity, "site", SigningKey.generate()), options)
-        actual = {url: await (await client.get_session().get(url)).text() for url in expected}
+        async with client.use_session(False) as session:
+            actual = {url: await (await session.get(url)).text() for url in expected}
         await client.close()
     assert actual == expected
 

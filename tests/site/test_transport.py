@@ -321,9 +321,9 @@ async def test_revisions_are_listed_across_pages(pool, client, monkeypatch):
 @pytest.mark.parametrize("uplink_mbit_s", [None, 8])
 async def test_capped_upload_limits_the_unsent_bytes_in_the_kernel(credentials, uplink_mbit_s):
     async with PoolClient(credentials, ClientOptions(link=Link(uplink_mbit_s))) as client:
-        session = client.connection.get_session()
         await client.get_head()
-        ((protocol, _),) = itertools.chain(*session.connector._conns.values())
+        async with client.connection.use_session(False) as session:
+            ((protocol, _),) = itertools.chain(*session.connector._conns.values())
         limit = protocol.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
     assert limit == (MAX_UNSENT_BYTES if uplink_mbit_s is None else 500_000)
 

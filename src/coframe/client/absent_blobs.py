@@ -18,7 +18,7 @@ async def is_absent_from_majority(client: PoolClient, blob: BlobRef) -> bool:
 
     A write reaches a majority, so such a blob was deleted or lost. One node's reply could be due to a wrong archive.
     """
-    connection, confirming_urls = client.connection, set[str]()
+    connection, confirming_urls = client.connection, list[str]()
     request = Request("GET", format_blob_target(blob), range_start=blob.size - 1, receive_chunk=lambda _: None)
 
     async def request_last_byte(attempt: Attempt) -> bool:
@@ -26,8 +26,9 @@ async def is_absent_from_majority(client: PoolClient, blob: BlobRef) -> bool:
             await attempt.send_request(request)
         except RefusalError as error:
             if (match := _NO_PIECE_PATTERN.search(error.message)) and 2 * int(match[1]) > int(match[2]):
-                confirming_urls.add(attempt.node_url)
-                if 2 * len(confirming_urls) > len(connection.node_urls):
+                if connection.is_balanced or attempt.node_url not in confirming_urls:
+                    confirming_urls.append(attempt.node_url)
+                if len(confirming_urls) >= connection.count_majority_attempts():
                     return True
                 connection.leave_node(attempt.node_index)
             raise

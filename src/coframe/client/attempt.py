@@ -4,6 +4,7 @@ import asyncio
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from http import HTTPStatus
 from typing import Any
@@ -71,9 +72,10 @@ class ClientState:
         self.idle_timeout_s = MAX_IDLE_S
         self.request_count = 0  # In progress, other than downloads.
         self._sessions: dict[bool, aiohttp.ClientSession] = {}
+        self._request_counts: dict[aiohttp.ClientSession, int] = {}  # Of every open session, retired ones too.
 
     async def close(self) -> None:
-        for session in self._sessions.values():
+        for session in list(self._request_counts):
             await session.close()
         if self.options.monitor is None:
             await self.monitor.close()
@@ -82,7 +84,12 @@ class ClientState:
         """Return the options of a background client of the same site: it has its own connection, but this monitor."""
         return replace(self.options, retry_timeout_s=retry_timeout_s, observer=None, monitor=self.monitor)
 
-    def get_session(self, is_download: bool = False) -> aiohttp.ClientSession:
+    def retire_sessions(self) -> None:
+        """Make all later requests use new connections. Those in progress continue."""
+        self._sessions.clear()
+
+    @asynccontextmanager
+    async def use_session(self, is_download: bool) -> AsyncIterator[aiohttp.ClientSession]:
         """A session uses its connections in turn. Without the downloads it has one, so a submission stays on the API
         worker that has cached its slot, and its last answer finds the congestion window open.
         """
@@ -91,7 +98,15 @@ class ClientState:
             self._sessions[is_download] = create_session(
                 self.credentials.identity, options.proxy, options.no_proxy, options.link.max_unsent_bytes
             )
-        return self._sessions[is_download]
+        session, counts = self._sessions[is_download], self._request_counts
+        counts[session] = counts.get(session, 0) + 1
+        try:
+            while retired := [item for item in counts if not counts[item] and item not in self._sessions.values()]:
+                del counts[retired[0]]
+                await retired[0].close()
+            yield session
+        finally:
+            counts[session] -= 1
 
 
 def _get_expected_wait(url: URL) -> float:
@@ -201,11 +216,14 @@ class Attempt:
             exchange.sent_bytes, exchange.sent_at = len(body), time.monotonic()
         url = URL(self.node_url + request.target, encoded=True)
         self.expected_wait_s, self._active_at = _get_expected_wait(url), time.monotonic()
-        session, middlewares = self._client.get_session(self.is_download), self._client.options.middlewares
+        middlewares = self._client.options.middlewares
         ssl = get_ssl_context(credentials.trust_store.get_ca_certificate(credentials.identity.ca_certificate))
-        async with session.request(
-            request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares, ssl=ssl
-        ) as response:
+        async with (
+            self._client.use_session(self.is_download) as session,
+            session.request(
+                request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares, ssl=ssl
+            ) as response,
+        ):
             exchange.status, self._active_at = response.status, time.monotonic()
             self._check_request_digest(response, compute_request_digest(headers["Authorization"]))
             self._client.monitor.record_advice(response.headers)

@@ -121,6 +121,8 @@ class Connection(ClientState):
 
     def leave_node(self, node_index: int, preferred_nodes: Sequence[int] = ()) -> None:
         """Move to the next usable node, unless a concurrent operation has already left ``node_index``."""
+        if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
+            self.retire_sessions()
         if self.node_index == node_index:
             start, self._moved_at = self._node_order.index(node_index) + 1, time.monotonic()
             candidates = (self._node_order[start:] + self._node_order[: start - 1]) or [node_index]
@@ -207,8 +209,6 @@ class Connection(ClientState):
             if await self._should_leave_node(attempt.node_index, failure, node_failure_count):
                 self.leave_node(attempt.node_index, attempt.preferred_nodes)
                 node_failure_count = 0
-                if len(self.node_urls) == 1:  # Behind a load balancer, only a new connection reaches another node.
-                    attempt.reset_connection()
             if failure_count > 1 or attempt.upload_duration_s:  # The node first stores the last bytes of an upload.
                 await asyncio.sleep(RETRY_POLICY.compute_delay(failure_count))
 
@@ -221,9 +221,15 @@ class Connection(ClientState):
         timeout_s = math.inf if self.options.retry_timeout_s is None else self.options.retry_timeout_s
         if times[-1] - times[0] >= min(LASTING_FAILURE_S, timeout_s / 2):
             return True
-        if len(self.node_urls) == 1 < self.count_pool_nodes():
-            return len(times) >= BALANCED_ATTEMPT_COUNT
-        return 2 * len(refused_at) > len(self.node_urls)
+        return len(times) >= BALANCED_ATTEMPT_COUNT if self.is_balanced else 2 * len(refused_at) > len(self.node_urls)
+
+    @property
+    def is_balanced(self) -> bool:
+        return len(self.node_urls) == 1 < self.count_pool_nodes()
+
+    def count_majority_attempts(self) -> int:
+        """Return how many attempts, with ``leave_node`` between them, get past a minority that sends wrong bytes."""
+        return 2 * BALANCED_ATTEMPT_COUNT if self.is_balanced else len(self.node_urls) // 2 + 1
 
     def count_pool_nodes(self) -> int:
         """Behind a load balancer, the pool has more nodes than the client has addresses."""

@@ -314,7 +314,7 @@ class PoolClient:
             partial_path.unlink(missing_ok=True)
 
     async def _download_intact_copy(self, blob: BlobRef, write_chunk: Callable[[int, bytes], None]) -> None:
-        for _ in self.connection.node_urls:
+        for _ in range(max(len(self.connection.node_urls), self.connection.count_majority_attempts() - 1)):
             with contextlib.suppress(IntegrityError):
                 return await self.download_chunks(blob, write_chunk)
         return await self.download_chunks(blob, write_chunk)

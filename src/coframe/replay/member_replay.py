@@ -166,7 +166,7 @@ class MemberReplay:
     ) -> ReplaySummary:
         """A site's extracts are not signed, so a difference stands only once a majority of the nodes has given one."""
         connection = self.client.connection
-        for _ in range(len(connection.node_urls) // 2):
+        for _ in range(connection.count_majority_attempts() - 1):
             try:
                 return await site.copy().replay_history(self.recomputer, history, is_complete, on_progress)
             except IntegrityError as error:

@@ -470,7 +470,7 @@ class SiteClient(PoolFollower):
                 answer = await asyncio.to_thread(submission.compute_answer, challenge)
             except DisclosureError:  # One node or region may have sent a wrong challenge.
                 refusal_count += 1
-                if 2 * refusal_count > len(connection.node_urls):
+                if refusal_count >= connection.count_majority_attempts():
                     raise
                 connection.leave_node(connection.node_index)
                 status = await self.pool.get_submission(round_number)

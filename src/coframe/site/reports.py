@@ -82,7 +82,7 @@ async def _fetch_proof(
         # Only a receipt obtains a proof of absence.
         return verify_proof(await pool.prove_receipt(receipt, proof_type))
 
-    for _ in range(len(pool.connection.node_urls) // 2):  # A minority of the nodes may send wrong bytes.
+    for _ in range(pool.connection.count_majority_attempts() - 1):
         with suppress(IntegrityError):
             return await fetch_from_one_node()
         pool.connection.leave_node(pool.connection.node_index)
