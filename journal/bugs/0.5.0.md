@@ -174,7 +174,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 18 | open | [second-challenge-after-rollback](second-challenge-after-rollback.md) |
 | known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
 | known 20 | fixed in part | [small-pool-regression](small-pool-regression.md) |
-| known 21 | open | [flipped-sign-or-swapped-arms](flipped-sign-or-swapped-arms.md) |
+| known 21 | fixed in part | [flipped-sign-or-swapped-arms](flipped-sign-or-swapped-arms.md) |
 | known 22 | fixed in part | [damage-without-checksum](damage-without-checksum.md) |
 | known 23 | fixed in part | [slow-episodes-in-another-unit](slow-episodes-in-another-unit.md) |
 | known 24 | fixed | [held-out-after-upgrade-from-0-3](held-out-after-upgrade-from-0-3.md) |

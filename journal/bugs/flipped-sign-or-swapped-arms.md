@@ -1,13 +1,36 @@
-# A flipped sign without a state, or swapped arms that move alike, is trained on
+# A flipped sign without a state, or swapped arms that move alike, was trained on
 
-**Found by:** a model reading the manual (known 21 of 0.5.0).
+**ID:** `known 21` of 0.5.0. **Found by:** a model reading the manual.
 
-**How it showed.** `site join` accepts such logs without a message.
+**How it showed.** `site join` accepted such logs without a message, and the site trained on them.
 
-**Cause.** It compares only each column's range, mean and deviation, which are then equal.
+**Cause.** It compared only each column's range, mean and deviation, which are then equal. A flipped joint position also passed unless it lay six widths from the pool's range.
 
-**Fix.** **Open.** Untried: score the pool's model with each column negated and with the arms swapped, and call the logs ambiguous if one fits clearly better. That needs a trained revision, which a founding site lacks.
+**Fix.** `datasets/action_signs.py` fits a ridge regression from two frames to the action on the pool's published episodes. Before each delta, the daemon scores its buffer: as a whole, and each data set or directory with 5% of it.
+If a negated column or swapped arms have under 0.4 or 0.5 of the logged actions' error, or a quarter of it against the public mean, the site declines until `action_scale`, `rename` or `actions_as_logged` decides.
+A mirrored camera looks alike, so the check follows the camera adapter and the action rotation, and `site join`, which has neither, only announces it. Clips keep their actions before the stem clips them, since a flipped position often exceeds that range.
 
-**Test.** Expected failures: `tests/logs/test_undetectable_faults.py::test_flipped_sign_without_a_state_is_refused` and `::test_swapped_arms_that_move_alike_are_refused`
+| Estimator, on the real logs | Result |
+|---|---|
+| The pool's model, as the report suggested: the genesis of two pools | Correct logs had ratios down to 0.65, and none of 208 flips reached 0.5. It would also learn the site's own mistake in a small pool. |
+| The public mean alone | 93% of the flips, but none of a centered command |
+| Ridge regression alone, with a limit of 0.5 | 10 false alarms in 150 sites. From half an episode, it extrapolated one joint worse than its mean does. We had seen none in a first sample of 33. |
+| A negative correlation, which large logs would make significant | Correct columns reached -0.85. |
+| A Gaussian kernel | No better on the real logs, and 1 of 24 flips instead of 19 with two synthetic public episodes |
+| **The regression where it beats the mean, or the mean** | Below |
 
-**Cost.** None yet.
+`python -m benchmarks.sites.action_signs LOGS` gives the following. Each G1 site is one episode. The limits were chosen on these same cases, and all six episodes show one task.
+
+| Logs | False alarms | Flipped columns found | Swaps found |
+|---|---|---|---|
+| G1, 1 public episodes | 0 of 30 | 733 of 780 | 60 of 60 |
+| G1, 2 public episodes | 0 of 60 | 1,487 of 1,560 | 120 of 120 |
+| G1, 3 public episodes | 0 of 60 | 1,518 of 1,560 | 120 of 120 |
+| Warehouse, 1 public scenes | 0 of 40 | 9 of 120 | 0 of 0 |
+| Warehouse, 8 public scenes | 0 of 40 | 80 of 120 | 0 of 0 |
+
+**Still unseen.** A column whose effect the published episodes do not show, such as the warehouse robot's turn; flipped recordings that are under 5% of the buffer or share a directory with correct ones; and pools without public logs.
+
+**Test.** `tests/logs/test_action_signs.py`. It replaces two expected failures, which gave `match_logs` no public episode; `test_changed_actions_of_the_only_public_episode_are_refused` has their logs. `test_flipped_sign_of_an_arm_that_no_camera_shows_is_refused` is expected to fail.
+
+**Cost.** 0.12 s of CPU time a round, for 136,000 real transitions (three runs). A site whose task holds a joint on the other side of zero needs `actions_as_logged`. `site join` decodes 512 transitions, and the buffer has 4 more bytes for each action value.

@@ -13,14 +13,10 @@ import pytest
 from coframe.datasets import (
     LogError,
     LogOptions,
-    MismatchError,
     lerobot_reader,
-    match_logs,
     open_logs,
-    read_public_data,
 )
 from coframe.datasets.ros.camera import LayoutError, convert_raw_image
-from coframe.protocol.model_config import MODEL_PRESETS
 from tests.logs import writers
 from tests.logs.bag_writers import encode_video
 from tests.logs.indexed_writers import (
@@ -41,7 +37,6 @@ from tests.logs.reading import list_offered_assumptions
 from tests.logs.test_bag_images import H264_OPTIONS
 from tests.logs.test_bag_images import write_video as write_video_topic
 from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
-from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode
 
 
 def count_silent_changes(path, encoder_name, options):
@@ -138,23 +133,6 @@ def test_vp9_losses_that_the_times_hide_are_found(tmp_path, times_ms, deliveries
 def test_surplus_frames_at_the_start_of_one_video_are_found(tmp_path):
     write_v2_episode(tmp_path, 0, range(10, 40), video_ids=range(40))
     check_left_out(tmp_path, "surplus_frames_at_end")
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="flipped-sign-or-swapped-arms: a centered command has equal statistics either way",
-)
-def test_flipped_sign_without_a_state_is_refused(tmp_path):
-    def open_signed_logs(name, sign):
-        episode = create_episode(0)
-        actions = (episode["action"] - episode["action"].mean(axis=0)) * [sign, 1, 1, 1, 1, 1]
-        path = writers.write_lerobot_episodes(tmp_path / name, [{"top": episode["top"], "action": actions}])
-        return open_logs(path, LogOptions(frame_stride=1))
-
-    stem = read_public_data(open_signed_logs("public", 1), MODEL_PRESETS["small"])[1]
-    with pytest.raises(MismatchError):
-        match_logs(open_signed_logs("site", -1), stem)
 
 
 @pytest.mark.parametrize(
@@ -277,23 +255,6 @@ def test_shortened_episode_whose_range_ends_at_the_only_regular_keyframe_is_not_
     scenes = [*range(52), *range(100, 137)], range(200, 240)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", scenes, gop_size=55)
     check_left_out(tmp_path, "missing_frames_at_end")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="flipped-sign-or-swapped-arms: both arms have equal statistics"
-)
-def test_swapped_arms_that_move_alike_are_refused(tmp_path):
-    def open_ordered_logs(name, order):
-        episode = create_episode(0)
-        actions = (episode["action"] - episode["action"].mean(axis=0))[:, order]
-        path = writers.write_lerobot_episodes(
-            tmp_path / name, [{"top": episode["top"], "action": actions}], {"action": JOINTS}
-        )
-        return open_logs(path, LogOptions(frame_stride=1))
-
-    stem = read_public_data(open_ordered_logs("public", range(6)), MODEL_PRESETS["small"])[1]
-    with pytest.raises(MismatchError):
-        match_logs(open_ordered_logs("site", SWAPPED_ORDER), stem)
 
 
 def test_lost_frame_at_a_change_to_a_lower_rate_is_found(tmp_path):

@@ -65,6 +65,7 @@ class ClipFeatures(NamedTuple):
     frame_ids: NDArray[np.uint64]  # A transition has the id of its first frame.
     frame_features: Int16Array  # [frame, feature]
     action_features: Int16Array  # [frame, action feature]
+    actions: NDArray[np.float32]  # [frame, action], before the stem clips them
     windows: NDArray[np.intp]
     thumbnails: NDArray[np.int8] | None = None  # [frame, camera, cell], if there are several cameras
     origin: ClipOrigin | None = None
@@ -72,7 +73,8 @@ class ClipFeatures(NamedTuple):
     @classmethod
     def from_clip(cls, clip: Clip, stem: Stem) -> "ClipFeatures":
         thumbnails = compute_thumbnails(clip.frames) if len(clip.frames) > 1 else None
-        return cls(clip.list_frame_ids(), *clip.compute_features(stem), clip.windows, thumbnails)
+        actions = clip.actions.astype(np.float32)
+        return cls(clip.list_frame_ids(), *clip.compute_features(stem), actions, clip.windows, thumbnails)
 
 
 def join_windows(clips: Sequence[ClipFeatures]) -> Episodes:

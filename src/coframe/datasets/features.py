@@ -56,7 +56,9 @@ class FeatureReader:
         self.reader, self._stem, self._cache, self._check_episode = reader, stem, cache, check_episode
         logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
         inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
-        self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count, is_held_out)
+        self._key_prefix = derive_key(
+            ClipFeatures._fields, stem_hashes, inputs, reader.step, reader.transition_count, is_held_out
+        )
 
     def _has_action_keys(self, clip: _CachedClip) -> bool:
         expected = self.reader.logs.selection.action_keys

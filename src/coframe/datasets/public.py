@@ -160,6 +160,7 @@ def read_public_data(
             clip.list_frame_ids(),
             stem.project_observations(pixels, clip.states),
             stem.compute_action_features(clip.actions),
+            clip.actions.astype(np.float32),
             clip.windows,
         )
         for clip, pixels in sorted(zip(clips, sample.pixels, strict=True), key=lambda pair: pair[0].clip_index)

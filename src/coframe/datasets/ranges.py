@@ -133,7 +133,7 @@ def _describe_offset(
     return f"the {kind} {ranges}. If its unit or its sign differs, set `{kind}_scale`"
 
 
-def _list_exchanges(names: Sequence[str]) -> Iterator[tuple[list[int], list[int]]]:
+def list_exchanges(names: Sequence[str]) -> Iterator[tuple[list[int], list[int]]]:
     """Yield pairs of column groups that could be two arms: left and right by name, and adjacent runs of equal width."""
     indices = {tuple(split_words(name)): index for index, name in enumerate(names)}
     mirrored = {index: tuple("right" if word == "left" else word for word in words) for words, index in indices.items()}
@@ -152,7 +152,7 @@ def _describe_exchange(
     site = np.stack([values.mean(axis=0), values.std(axis=0)], axis=1)
     pool = np.array([(column.mean, column.standard_deviation) for column in columns])
     widths, best_gain, best_groups = _compute_range_widths(columns), 0.0, None
-    for first, second in _list_exchanges(names):
+    for first, second in list_exchanges(names):
         indices, exchanged = first + second, second + first
         scale = np.maximum(widths[indices], widths[exchanged])[:, None]
         before, after = (np.abs((site[order] - pool[indices]) / scale).sum() for order in (indices, exchanged))

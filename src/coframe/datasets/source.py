@@ -14,6 +14,7 @@ import structlog
 from coframe.aggregation.validation import HORIZON
 from coframe.concurrency.background import BackgroundGate
 from coframe.concurrency.retries import RetryPolicy
+from coframe.datasets.action_signs import check_action_signs
 from coframe.datasets.batch import BatchSettings, EpisodeBatch
 from coframe.datasets.clips import ClipFeatures, ClipKey, join_windows
 from coframe.datasets.disk_cache import DiskCache
@@ -25,7 +26,7 @@ from coframe.datasets.matching import MismatchError
 from coframe.datasets.naming import is_camera_named
 from coframe.datasets.options import SamplingWeights, split_names
 from coframe.datasets.progress import use_checkpoint
-from coframe.datasets.reader import LogError, StoreUnavailableError, require_store
+from coframe.datasets.reader import LogError, StoreUnavailableError, Values, require_store
 from coframe.datasets.store import StorePath
 from coframe.datasets.transition_buffer import TransitionBuffer
 from coframe.model.data import Episodes, Transitions, create_generator
@@ -184,6 +185,12 @@ class LogSource:
             indices = [index for index, is_static in enumerate(self.find_static_cameras()) if not is_static]
             names = [self.logs.selected_cameras[index] for index in indices]
             check_camera_variety(thumbnails[:, indices], names, create_generator(seed))
+
+    def check_action_signs(self, public: Episodes, action_map: Values | None = None) -> None:
+        """Raise MismatchError if the buffer's frames fit negated or swapped actions. No file is read."""
+        with self._buffer_lock:
+            clips = list(self._buffer.clips.values())
+        check_action_signs(self.logs, clips, self._settings.stem, public, action_map)
 
     def sample_buffered(self, max_count: int, seed: bytes) -> Transitions:
         """Return up to `max_count` distinct transitions, and leave the refills to `sample_transitions`."""

@@ -16,7 +16,7 @@ def _hash_transitions(clip: ClipFeatures) -> list[int]:
 
 def _select_transitions(clip: ClipFeatures, rows: list[int]) -> ClipFeatures:
     frames, windows = np.unique(clip.windows[rows], return_inverse=True)
-    features = clip.frame_features[frames], clip.action_features[frames]
+    features = clip.frame_features[frames], clip.action_features[frames], clip.actions[frames]
     thumbnails = None if clip.thumbnails is None else clip.thumbnails[frames]
     return ClipFeatures(clip.frame_ids[frames], *features, windows.reshape(-1, 2), thumbnails, clip.origin)
 

@@ -205,12 +205,15 @@ class LogContributor(Contributor):
                 model.initialize_rotation(transitions)
         except (CoframeError, OSError) as error:
             logger.warning("the input transform was not updated", cause=str(error))
+        action_map = model.load_action_map()
+        if self._is_daemon:  # After the adaptations, which can explain a mirrored or rotated view.
+            model.source.check_action_signs(job.assets.validation, action_map)
         # The sample's own offset removes its background exactly, whatever the site has stored.
         offset = None
         if is_centered(job.config):
             transitions = remove_scene_differences(job.assets.stem, transitions)
             offset = compute_frame_offset(job.assets, transitions.current)
-        return InputTransform(offset, model.load_action_map()).transform_transitions(transitions)
+        return InputTransform(offset, action_map).transform_transitions(transitions)
 
     def protect_files(self, directory: Path) -> None:
         with self._suspend_background():

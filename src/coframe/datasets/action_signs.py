@@ -1,0 +1,168 @@
+"""Finds action columns with a flipped sign, and swapped arms, from what the frames show.
+
+A ridge regression on the pool's public episodes estimates each transition's action from its two frames.
+journal/bugs/flipped-sign-or-swapped-arms.md has the measurements behind the constants.
+"""
+
+import json
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.datasets.clips import ClipFeatures
+from coframe.datasets.logs import Logs, get_column_factor
+from coframe.datasets.matching import MismatchError
+from coframe.datasets.naming import format_names
+from coframe.datasets.ranges import list_exchanges
+from coframe.datasets.reader import Values
+from coframe.model.data import Episodes
+from coframe.model.formats import Int16Array
+from coframe.model.stem import Stem
+
+ASSUMPTION = "actions_as_logged"
+
+# Of another reading's squared error to that of the logged actions: by the regression, and by the public mean.
+_MAX_FLIP_RATIO, _MAX_EXCHANGE_RATIO, _MAX_MEAN_RATIO = 0.4, 0.5, 0.25
+_RIDGE_PENALTY = 0.3  # Relative to the mean squared norm of an example.
+_ERROR_FLOOR = 8.0**2  # In squared action levels: a quarter of a public standard deviation.
+_MAX_PUBLIC_COUNT, _MAX_SCORED_COUNT = 1024, 4096  # In transitions.
+_MIN_SCORED_COUNT = 100
+_MIN_DIRECTORY_SHARE = 0.05  # Of the transitions. Testing each episode of large logs would multiply the false alarms.
+
+
+class LoggedTransitions(NamedTuple):
+    current: Int16Array  # [transition, feature]
+    following: Int16Array
+    actions: NDArray[np.floating]  # [transition, action], before the stem clips them
+
+
+class BetterReadings(NamedTuple):
+    negated_indices: list[int]
+    exchange: tuple[list[int], list[int]] | None
+
+
+def _build_regressors(current: Int16Array, following: Int16Array) -> Values:
+    """Centering removes a site's static background."""
+    return np.hstack([current - current.mean(axis=0), following.astype(np.float64) - current])
+
+
+def _is_clearly_better(errors: Values, logged_errors: Values, max_ratio: float) -> NDArray[np.bool_]:
+    """Both are [estimator, ...]. The regression counts only where it beats the mean, since it can extrapolate badly."""
+    by_regression = (errors[0] < max_ratio * logged_errors[0]) & (errors[0] < errors[1])
+    return np.asarray(by_regression | (errors[1] < _MAX_MEAN_RATIO * logged_errors[1]))
+
+
+class ActionEstimator:
+    def __init__(self, stem: Stem, public: Episodes) -> None:
+        self._stem, self._inverse_projection = stem, np.linalg.pinv(stem.action_projection.astype(np.float64))
+        count = public.transition_count
+        indices = np.linspace(0, count - 1, min(count, _MAX_PUBLIC_COUNT), dtype=np.intp)
+        episodes, steps = np.divmod(indices, public.action_features.shape[1])
+        regressors = _build_regressors(*(public.frame_features[episodes, steps + offset] for offset in (0, 1)))
+        levels = public.action_features[episodes, steps] @ self._inverse_projection
+        self._mean_levels, gram = levels.mean(axis=0), regressors @ regressors.T
+        gram += _RIDGE_PENALTY * max(gram.diagonal().mean(), 1.0) * np.eye(len(gram))
+        self._weights = regressors.T @ np.linalg.solve(gram, levels - self._mean_levels)
+
+    def find_better_readings(
+        self, names: Sequence[str], transitions: LoggedTransitions, action_map: Values | None = None
+    ) -> BetterReadings:
+        """Return the readings that fit clearly better than the logged actions, with and without `action_map`."""
+        stem, actions = self._stem, transitions.actions.astype(np.float64)
+        center, scale = stem.action_center.astype(np.float64), stem.action_scale.astype(np.float64)
+        levels = _build_regressors(transitions.current, transitions.following) @ self._weights + self._mean_levels
+        estimates = np.stack([levels, np.zeros_like(levels)]) / scale + center  # [estimator, transition, action]
+        floors = _ERROR_FLOOR / np.square(scale)
+
+        def measure_errors(values: Values) -> Values:
+            return np.asarray(np.square(estimates - values).mean(axis=1) + floors)
+
+        errors = measure_errors(actions)
+        if action_map is not None:
+            mapped = ((actions - center) * scale) @ stem.action_projection @ action_map @ self._inverse_projection
+            errors = np.minimum(errors, measure_errors(mapped / scale + center))
+        # [estimator, estimated column, logged column]
+        pair_errors = measure_errors(np.zeros(1))[..., None] + np.square(actions).mean(axis=0)
+        pair_errors -= 2 * estimates.transpose(0, 2, 1) @ actions / len(actions)
+        exchange, max_gain = None, 0.0
+        for first, second in list_exchanges(names):
+            shape, indices = (2, 2, len(first)), first + second  # [estimator, arm, column]
+            before, after = (
+                item.reshape(shape).sum(axis=2)
+                for item in (errors[:, indices], pair_errors[:, indices, second + first])
+            )
+            gains = before.min(axis=0) - after.min(axis=0)
+            # One arm can be out of view, and then fits about equally well.
+            if gains.sum() > max_gain and _is_clearly_better(after, before, _MAX_EXCHANGE_RATIO).any():
+                exchange, max_gain = (first, second), gains.sum()
+        is_negated = _is_clearly_better(measure_errors(-actions), errors, _MAX_FLIP_RATIO)
+        return BetterReadings(np.flatnonzero(is_negated).tolist(), exchange)
+
+
+def collect_transitions(clips: Sequence[ClipFeatures]) -> LoggedTransitions:
+    """Return about `_MAX_SCORED_COUNT` evenly spaced transitions of `clips`, or all of them."""
+    stride, offset, parts = -(-_count_transitions(clips) // _MAX_SCORED_COUNT), 0, []
+    for clip in clips:
+        starts, ends = clip.windows[-offset % stride :: stride, :2].T
+        parts.append((clip.frame_features[starts], clip.frame_features[ends], clip.actions[starts]))
+        offset += len(clip.windows)
+    return LoggedTransitions(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def _count_transitions(clips: Sequence[ClipFeatures]) -> int:
+    return sum(len(clip.windows) for clip in clips)
+
+
+def _group_clips(logs: Logs, clips: Sequence[ClipFeatures]) -> list[tuple[str, Sequence[ClipFeatures]]]:
+    """Return all clips, and those of each large data set or directory of files, which can have its own recorder."""
+    groups = defaultdict[Path, list[ClipFeatures]](list)
+    for clip in clips:
+        if (origin := clip.origin) is not None:
+            groups[origin.path.parent if origin.metadata_version is None else origin.path].append(clip)
+    min_count = max(_MIN_SCORED_COUNT, _MIN_DIRECTORY_SHARE * _count_transitions(clips))
+    candidates = [(str(path), group) for path, group in groups.items() if len(groups) > 1]
+    return [item for item in (*candidates, (str(logs.listing), clips)) if _count_transitions(item[1]) >= min_count]
+
+
+def _describe_readings(logs: Logs, readings: BetterReadings) -> list[str]:
+    names, descriptions = logs.actions.names, []
+    if readings.exchange is not None:
+        first, second = (format_names(names[index] for index in group) for group in readings.exchange)
+        descriptions.append(
+            f"If the columns ({first}) and ({second}) are swapped, set `rename`, or `action_names` for unnamed ones"
+        )
+    if negated := [names[index] for index in readings.negated_indices]:
+        factors = (f"{json.dumps(name)} = {-get_column_factor(name, logs.options.action_scale):g}" for name in negated)
+        remedy = f"add {', '.join(factors)} to `action_scale`"
+        descriptions.append(f"If {format_names(negated)} has a flipped sign, {remedy}")
+    return descriptions
+
+
+def is_sign_check_enabled(logs: Logs, stem: Stem) -> bool:
+    """Only a pool with an input specification has public episodes of a real robot."""
+    return stem.inputs is not None and logs.options.check_ranges and ASSUMPTION not in logs.options.assume
+
+
+def check_action_signs(
+    logs: Logs, clips: Sequence[ClipFeatures], stem: Stem, public: Episodes, action_map: Values | None = None
+) -> None:
+    """Raise MismatchError if the frames of `clips` fit negated or swapped columns clearly better than the logged ones.
+
+    `action_map` is the site's action rotation, which resolves the columns that it corrects.
+    """
+    if not is_sign_check_enabled(logs, stem) or not (groups := _group_clips(logs, clips)):
+        return
+    estimator = ActionEstimator(stem, public)
+    for name, group in groups:
+        readings = estimator.find_better_readings(logs.actions.names, collect_transitions(group), action_map)
+        if descriptions := _describe_readings(logs, readings):
+            raise MismatchError(
+                f"the actions of {name} are ambiguous: by the pool's public episodes, their frames fit another reading "
+                f"with less than half of the error. {'. '.join(descriptions)}. If the actions are "
+                f"right, and the task or the camera differs, add {ASSUMPTION} to `assume`. These keys are under [logs] "
+                "in site.toml and apply to all of `data`; after an edit, run `coframe site apply`"
+            )

@@ -1,0 +1,129 @@
+"""Flipped signs and swapped arms that leave each column's statistics unchanged."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from coframe.admin.local_cluster import LocalCluster
+from coframe.datasets import LogOptions, LogSource, MismatchError, open_logs, read_public_data
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.simulation.public_data import PublicData, split_public_data
+from coframe.site.startup import run_site
+from coframe.site.state import read_history
+from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode
+from tests.logs.writers import write_lerobot_episodes
+from tests.site.test_commands import run_command
+
+FLIPPED_SIGNS = [-1, 1, 1, 1, 1, 1]
+POOL_CONFIGURATION = """
+public_logs = "public"
+logs = { camera = ["top", "wrist"], frame_size = [6, 10] }
+model = { feature_width = 64, hidden_width = 64 }
+"""
+
+
+def write_centered_logs(root, seeds, signs=1, order=range(6), cameras=("top", "wrist"), offset=0.0):
+    """Each action column has the mean `offset` before `signs` apply."""
+    episodes = [
+        {name: episode[name] for name in cameras}
+        | {"action": (episode["action"] - episode["action"].mean(axis=0) + offset)[:, order] * signs}
+        for episode in map(create_episode, seeds)
+    ]
+    return write_lerobot_episodes(root, episodes, {"action": JOINTS})
+
+
+def create_pool(path, cameras=("top", "wrist")):
+    """Return the stem, and the quarter of the public episodes that a pool publishes."""
+    logs = open_logs(path, LogOptions(camera=cameras, frame_stride=1, frame_size=(6, 10)))
+    _, stem, episodes = read_public_data(logs, MODEL_PRESETS["small"])
+    return stem, split_public_data(PublicData(stem, episodes), 1).validation
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    return create_pool(write_centered_logs(tmp_path_factory.mktemp("logs") / "public", range(8)))
+
+
+def check_logs(path, pool, action_map=None, **options):
+    stem, public = pool
+    logs = open_logs(path, LogOptions(frame_stride=1, **options), allow_any_camera=True)
+    with closing(LogSource(logs, stem)) as source:
+        source.fill_cache(10**6, b"")
+        source.check_action_signs(public, action_map)
+
+
+@pytest.mark.parametrize("changes", [{"signs": FLIPPED_SIGNS}, {"order": SWAPPED_ORDER}], ids=["sign", "arms"])
+def test_changed_actions_of_the_only_public_episode_are_refused(tmp_path, changes):
+    pool = create_pool(write_centered_logs(tmp_path / "public", [0], cameras=["top"]), ("top",))
+    check_logs(tmp_path / "public", pool)
+    with pytest.raises(MismatchError, match="are ambiguous"):
+        check_logs(write_centered_logs(tmp_path / "site", [0], cameras=["top"], **changes), pool)
+
+
+@pytest.mark.parametrize("index", range(6))
+def test_flipped_sign_without_a_state_is_refused_until_the_operator_chooses(tmp_path, pool, index):
+    path = write_centered_logs(tmp_path / "site", [100], np.roll(FLIPPED_SIGNS, index))
+    with pytest.raises(MismatchError, match=f'add "{JOINTS[index]}" = -1 to `action_scale`'):
+        check_logs(path, pool)
+    check_logs(path, pool, action_scale={JOINTS[index]: -1})
+    check_logs(path, pool, assume=("actions_as_logged",))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="flipped-sign-or-swapped-arms: no frame depends on the column"
+)
+def test_flipped_sign_of_an_arm_that_no_camera_shows_is_refused(tmp_path):
+    pool = create_pool(write_centered_logs(tmp_path / "public", range(2), cameras=["top"]), ("top",))
+    with pytest.raises(MismatchError):
+        check_logs(write_centered_logs(tmp_path / "site", [100], FLIPPED_SIGNS[::-1], cameras=["top"]), pool)
+
+
+def test_swapped_arms_that_move_alike_are_refused_until_they_are_renamed(tmp_path, pool):
+    path = write_centered_logs(tmp_path / "site", [100], order=SWAPPED_ORDER)
+    with pytest.raises(MismatchError, match=r"\(left_shoulder, left_elbow, left_wrist\) and \(right_.* are swapped"):
+        check_logs(path, pool)
+    check_logs(path, pool, rename={JOINTS[index]: JOINTS[other] for index, other in enumerate(SWAPPED_ORDER)})
+
+
+def test_flipped_sign_beyond_the_clipping_of_the_stem_is_refused(tmp_path):
+    pool = create_pool(write_centered_logs(tmp_path / "public", range(8), offset=2.0))
+    with pytest.raises(MismatchError, match="left_shoulder has a flipped sign"):
+        check_logs(write_centered_logs(tmp_path / "site", [100], FLIPPED_SIGNS, offset=2.0), pool)
+
+
+def test_one_flipped_data_set_among_correct_ones_is_named(tmp_path, pool):
+    write_centered_logs(tmp_path / "north", range(100, 108))
+    check_logs(tmp_path, pool)
+    write_centered_logs(tmp_path / "south", [110], FLIPPED_SIGNS)
+    with pytest.raises(MismatchError, match=f"the actions of {tmp_path / 'south'} are ambiguous"):
+        check_logs(tmp_path, pool)
+
+
+def test_action_rotation_resolves_only_the_columns_that_it_corrects(tmp_path, pool):
+    projection = pool[0].action_projection.astype(np.float64)
+    action_map = np.linalg.pinv(projection) @ np.diag(FLIPPED_SIGNS) @ projection
+    check_logs(write_centered_logs(tmp_path / "first", [100], FLIPPED_SIGNS), pool, action_map)
+    with pytest.raises(MismatchError, match="If left_elbow has a flipped sign"):
+        check_logs(write_centered_logs(tmp_path / "both", [100], [-1, -1, 1, 1, 1, 1]), pool, action_map)
+
+
+@pytest.mark.slow
+async def test_site_with_a_flipped_sign_submits_nothing_until_its_scale_is_applied(tmp_path):
+    write_centered_logs(tmp_path / "public", range(8))
+    arguments = "--quorum", 1, "--interval-s", 0, "--deadline-s", 5, "--local-steps", 100
+    (config_path := tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
+    await run_command("pool", "init", tmp_path / "pool", "--config", config_path, *arguments)
+    logs, site = write_centered_logs(tmp_path / "logs", [100, 101], FLIPPED_SIGNS), tmp_path / "site"
+    async with LocalCluster(tmp_path / "pool"):
+        await run_command("pool", "enroll", "north", "-c", tmp_path / "pool/admin", "--output-directory", tmp_path)
+        [invitation] = tmp_path.glob("north-*")
+        await run_command("site", "join", invitation, "-d", site, "--data", logs, "--min-transition-count", 0)
+        await run_site(site, round_count=1)
+        entry = read_history(site).entries[-1]
+        assert entry.receipt is None and "left_shoulder has a flipped sign" in entry.error_message
+        path = site / "site.toml"
+        path.write_text(path.read_text().replace("[logs]\n", "[logs]\naction_scale = { left_shoulder = -1 }\n"))
+        await run_command("site", "apply", "-d", site)
+        await run_site(site, round_count=1)
+        assert read_history(site).entries[-1].receipt is not None
