@@ -84,7 +84,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | site 7 | fixed | [store-outage-keeps-deleted-recordings](store-outage-keeps-deleted-recordings.md) |
 | site 8 | fixed | [rescan-misses-deleted-episodes](rescan-misses-deleted-episodes.md) |
 | site 9 | fixed | [removed-episode-keeps-unit-ambiguous](removed-episode-keeps-unit-ambiguous.md) |
-| site 10 | open | [limit-edit-discards-buffer](limit-edit-discards-buffer.md) |
+| site 10 | fixed | [limit-edit-discards-buffer](limit-edit-discards-buffer.md) |
 | site 11 | fixed | [batches-undercount-data-sets](batches-undercount-data-sets.md) |
 | public-reports 1 | fixed | [stored-frame-times-ignored](stored-frame-times-ignored.md) |
 | public-reports 2 | fixed | [clock-read-as-action](clock-read-as-action.md) |
@@ -192,7 +192,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 36 | open | [turnover](../turnover.md) |
 | known 37 | open | [organizations](../organizations.md) |
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
-| known 39 | fixed in part | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
+| known 39 | fixed | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
 | known 40 | open | [anonymous-connections-stall-starved-node](anonymous-connections-stall-starved-node.md) |
 | known 41 | open | [cut-off-node-misses-revocation](cut-off-node-misses-revocation.md) |
 | known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |

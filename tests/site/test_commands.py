@@ -88,6 +88,13 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     assert load_settings(tmp_path / "site").disclosure == policy
     await run_command("site", "apply", "-d", tmp_path / "site")
     policy = load_settings(tmp_path / "site").disclosure
+    assert (policy.min_transition_count, policy.min_local_steps, policy.min_quorum) == (0, 100, 3)
+    await run_command("pool", "enroll", "bay", "-c", tmp_path / "pool" / "admin", "--output-directory", tmp_path / "j")
+    arguments = "site", "join", *(tmp_path / "j").iterdir(), "-d", tmp_path / "trial", "--min-transition-count", 0
+    result = await asyncio.to_thread(CliRunner().invoke, ROOT_GROUP, list(map(str, arguments)))
+    assert "accepts this pool with min_local_steps = 20 and min_quorum = 1" in result.stderr
+    assert "min_quorum is the pool's 1" in (tmp_path / "trial" / "site.toml").read_text()
+    policy = load_settings(tmp_path / "trial").disclosure
     assert (policy.min_local_steps, policy.min_quorum) == (20, 1)
 
 

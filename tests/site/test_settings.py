@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.client.network_settings import NetworkSettings, build_client_options
 from coframe.datasets import LogOptions
@@ -10,9 +11,10 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
-from coframe.site.declaration import load_settings
-from coframe.site.disclosure_policy import PinnedLimits
+from coframe.site.declaration import commit_manifest, load_settings, read_settings_versions
+from coframe.site.disclosure_policy import LimitPins, PinnedLimits
 from coframe.site.legacy_settings import LIMITS_FILE_NAME
+from coframe.site.manifest import update_manifest
 from coframe.site.settings import check_sources, format_initial_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.work_directory import get_work_directory
@@ -96,12 +98,22 @@ def test_low_limits_apply_only_in_a_trial_or_by_the_operators_choice(tmp_path, t
     assert (policy.min_local_steps, policy.min_quorum) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-lifts-other-limits: a trial has no floors")
-def test_trial_lowers_no_other_limit(tmp_path):
-    (tmp_path / LIMITS_FILE_NAME).write_text('{"min_local_steps":20,"min_quorum":2,"version":2}')
-    (tmp_path / "site.toml").write_text(format_initial_settings(None, None, LogOptions(), PinnedLimits(20, 2), 0))
-    policy = load_settings(tmp_path).disclosure
-    assert (policy.min_local_steps, policy.min_quorum) == (100, 3)
+@pytest.mark.parametrize("is_of_0_5_0", [False, True])
+@pytest.mark.parametrize(("joined_count", "expected"), [(None, (100, 3)), (0, (20, 2))])
+def test_edit_of_min_transition_count_lowers_no_other_limit(tmp_path, joined_count, expected, is_of_0_5_0):
+    def apply_count(count):
+        (tmp_path / "site.toml").write_text(format_initial_settings(None, None, LogOptions(), limits, count))
+        declaration = read_settings_versions(tmp_path).edited_declaration
+        commit_manifest(tmp_path, lambda manifest: replace(manifest, declaration=declaration))
+        policy = load_settings(tmp_path).disclosure
+        return policy.min_local_steps, policy.min_quorum
+
+    limits = PinnedLimits(20, 2)
+    update_manifest(tmp_path, lambda manifest: replace(manifest, pins=LimitPins(limits, 2)))
+    assert apply_count(joined_count) == expected
+    if is_of_0_5_0:
+        update_manifest(tmp_path, lambda manifest: replace(manifest, pins=LimitPins(limits, 2)))
+    assert [apply_count(count) for count in (0, 32_000, 0)] == [expected, (100, 3), expected]
 
 
 def test_relative_paths_are_relative_to_the_site_directory(tmp_path):

@@ -159,7 +159,10 @@ class SiteAgent:
         settings: SiteSettings,
         round_count: int | None = None,
         monitor: SettingsMonitor | None = None,
+        logs: SiteLogs | None = None,
     ) -> None:
+        """The caller closes ``logs``, which can serve the next agent too."""
+        self._logs = logs
         self._directory = directory
         self._settings = settings
         self.remaining_round_count = round_count
@@ -186,7 +189,7 @@ class SiteAgent:
         except (CoframeError, OSError) as error:
             if is_new or isinstance(error, ConfigError):  # Otherwise `site status` shows it.
                 raise
-        contributor = LogContributor(self._directory, self._settings, is_daemon=True)
+        contributor = LogContributor(self._directory, self._settings, is_daemon=True, logs=self._logs)
         try:
             if is_new:
                 with suppress(
@@ -207,7 +210,9 @@ class SiteAgent:
                 await self._revision_jobs.wait_for_jobs()
         finally:
             self._revision_jobs.cancel_jobs()
-            contributor.close()
+            contributor.gate.close()
+            if self._logs is None:
+                contributor.logs.close()
 
     async def _update_export(self) -> None:
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported", clears_notice=False):

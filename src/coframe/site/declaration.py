@@ -122,11 +122,14 @@ def _migrate_manifest(directory: Path, manifest: Manifest, table: Table | None) 
 def _complete_manifest(directory: Path, manifest: Manifest, table: Table | None) -> Manifest:
     """Take from ``table`` what has no other reading: all of it at first, and the inputs until logs have matched."""
     if manifest.declaration is None:
-        return _migrate_manifest(directory, manifest, table)
-    if manifest.layout is None and table is not None:
+        manifest = _migrate_manifest(directory, manifest, table)
+    elif manifest.layout is None and table is not None:
         limits = {key: value for key, value in tomllib.loads(manifest.declaration).items() if key not in _INPUT_KEYS}
         inputs = {key: table[key] for key in _INPUT_KEYS if key in table}
-        return replace(manifest, declaration=_format_declaration(limits | inputs))
+        manifest = replace(manifest, declaration=_format_declaration(limits | inputs))
+    if manifest.declaration is not None and manifest.pins.has_joined_as_trial is UNSET:
+        policy = convert_settings(directory, tomllib.loads(manifest.declaration), manifest.pins).disclosure
+        manifest = replace(manifest, pins=replace(manifest.pins, has_joined_as_trial=policy.is_trial))
     return manifest
 
 
@@ -265,6 +268,11 @@ class SettingsMonitor:
         if self._table is None or declaration in (None, self._versions.manifest.declaration):
             return self._table
         return _select_other_keys(self._table) | tomllib.loads(declaration or "")
+
+    @property
+    def apply_count(self) -> int:
+        """How often ``site apply`` had resolved the inputs of ``settings``."""
+        return self._versions.manifest.apply_count
 
     def check_inputs(self) -> None:
         """Raise ``ConfigError`` if the manifest is unreadable, or selects other data than ``site.toml``."""

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from typing import Any, Literal
 
 import numpy as np
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
 from coframe.client.pool_cache import RoundTerms
@@ -56,7 +58,7 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
 class PinnedLimits(Message, frozen=True):
     """The lower limits for keys that ``site.toml`` omits. They are fixed at the site's first contact with the pool.
 
-    A value below ``LIMIT_FLOORS`` applies only in a trial.
+    A value below ``LIMIT_FLOORS`` applies only in a trial, and only with ``LimitPins.has_joined_as_trial``.
     """
 
     min_local_steps: Count = 100  # After very few steps, a delta is nearly the gradient of one batch.
@@ -67,6 +69,8 @@ class PinnedLimits(Message, frozen=True):
 class LimitPins(Message, frozen=True):
     limits: PinnedLimits | None = None  # None before the site's first contact with the pool.
     confirmed_quorum: Count = 0  # A ``min_quorum`` from the quorum of a round, or 0 before the site knows one.
+    # From the first declaration, or that at the upgrade to 0.6.0. If False, no ``min_transition_count`` lowers a floor.
+    has_joined_as_trial: bool | UnsetType = UNSET
 
 
 # With a quorum of 2, the other site subtracts its own delta. A new pool's default quorum is at least 3.
@@ -84,7 +88,7 @@ def pin_limits(pins: LimitPins, terms: RoundTerms) -> LimitPins:
         limits = PinnedLimits(min(defaults.min_local_steps, local_steps), min(defaults.min_quorum, quorum))
     else:
         quorum = max(limits.min_quorum, terms.config.rounds.quorum, quorum - _CORRECTION_MARGIN)
-    return LimitPins(limits, pins.confirmed_quorum or min(defaults.min_quorum, quorum))
+    return replace(pins, limits=limits, confirmed_quorum=pins.confirmed_quorum or min(defaults.min_quorum, quorum))
 
 
 def select_stricter_limit(key: str, first: Any, second: Any) -> Any:

@@ -139,9 +139,11 @@ class _PrioritizedResponder:
 class LogContributor(Contributor):
     """Trains with the site's input transform, in its fixed frame if it has one, and predicts the gates' verdict."""
 
-    def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
+    def __init__(
+        self, directory: Path, settings: SiteSettings, is_daemon: bool = False, logs: SiteLogs | None = None
+    ) -> None:
         """Only the daemon fits and stores the transform: a command may read other logs."""
-        self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()
+        self.logs, self.gate = logs or SiteLogs(directory, settings, is_daemon), BackgroundGate()
         self._directory, self._settings, self._is_daemon = directory, settings, is_daemon
         super().__init__(self.logs, thread_count=settings.select_thread_count())
 

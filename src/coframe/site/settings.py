@@ -84,11 +84,12 @@ def _list_operator_limits(table: dict[str, int], version: int, pinned: PinnedLim
 
 
 def _resolve_limits(settings: SiteSettings, written_keys: Iterable[str], pins: LimitPins) -> dict[str, int]:
-    """Return the limits that the operator has not chosen. Outside a trial, none is below ``LIMIT_FLOORS``."""
+    """Return the limits that the operator has not chosen. Only a trial since its join has any below the floors."""
     table = {key: getattr(settings.disclosure, key) for key in written_keys}  # The file can have "10" or 10.0 for 10.
     operator_keys, pinned = _list_operator_limits(table, settings.version, pins.limits), pins.limits or PinnedLimits()
+    has_floors = not settings.disclosure.is_trial or pins.has_joined_as_trial is False
     limits = {
-        key: max(table.get(key, getattr(pinned, key)), 0 if settings.disclosure.is_trial else floor)
+        key: max(table.get(key, getattr(pinned, key)), floor if has_floors else 0)
         for key, floor in LIMIT_FLOORS.items()
     }
     limits["min_quorum"] = max(limits["min_quorum"], pins.confirmed_quorum)
@@ -189,6 +190,12 @@ def format_initial_settings(
         format_key(key, value if (value := getattr(limits, key)) >= floor else None, floor)
         for key, floor in LIMIT_FLOORS.items()
     ]
+    if min_transition_count is not None and DisclosurePolicy(min_transition_count=min_transition_count).is_trial:
+        limit_lines += [
+            f"# While the site is a trial, {key} is the pool's {value} unless it is set."
+            for key, floor in LIMIT_FLOORS.items()
+            if (value := getattr(limits, key)) < floor
+        ]
     lines = [
         _HEADER,
         format_key("version", 2, None),

@@ -152,6 +152,14 @@ class SiteLogs:
             shutil.copyfile(self._directory / HELD_OUT_FILE_NAME, Path(directory, HELD_OUT_FILE_NAME))
         return Path(directory)
 
+    def replace_limits(self, settings: SiteSettings) -> bool:
+        """Adopt ``settings`` and keep the buffer if only their limits differ. Return whether they were adopted."""
+        limits = {"disclosure": settings.disclosure, "max_submissions_per_day": settings.max_submissions_per_day}
+        # Equal patterns in another order can give other scales.
+        if is_adopted := repr(replace(self._settings, **limits)) == repr(settings):
+            self._settings = settings
+        return is_adopted
+
     def _discard_index(self) -> None:
         self.close()
         self._index, self._needs_listing = None, True
@@ -288,12 +296,12 @@ class SiteLogs:
             return keep_action_positions(logs, stem, manifest)
 
         settings, thread_count = self._settings, self._settings.count_decoder_threads()
+        min_count = self._compute_required_count(self._round_config or self._config)
         return LogSource(
             keep_action_positions(index.logs, stem, index.manifest),
             cast(Stem, self._isolated_stem),
             feature_cache=self._feature_cache,
-            split=self._split
-            or HeldOutSplit(self._record_directory / HELD_OUT_FILE_NAME, self._split_min_count, thread_count),
+            split=self._split or HeldOutSplit(self._record_directory / HELD_OUT_FILE_NAME, min_count, thread_count),
             thread_count=thread_count,
             weights=settings.sampling,
             index_batch=index_next_batch,
@@ -333,6 +341,7 @@ class SiteLogs:
     def _adopt_source(self, source: LogSource, stem: Stem) -> None:
         self._record_inputs(source, stem)
         self._source, self._stem = source, stem
+        self._split_min_count = self._compute_required_count(self._round_config or self._config)
         for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
             logger.warning("a log file is unreadable", cause=problem)
         for note in source.logs.findings.summarize() + source.adjustments:
@@ -370,7 +379,6 @@ class SiteLogs:
             self._isolated_stem = isolated_stem = isolate_encoder(adapted_stem, self._isolated_stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
-            self._split_min_count = self._compute_required_count(self._round_config or self._config)
             self._adopt_source(self._open_source(stem), stem)
             if config is not None:  # The index has grown.
                 self._limit_caches(config)

@@ -15,6 +15,7 @@ from coframe.site.client import SiteClient
 from coframe.site.declaration import SettingsMonitor, load_declared_settings
 from coframe.site.log_contributor import LogContributor
 from coframe.site.options import SiteOptions
+from coframe.site.site_logs import SiteLogs
 from coframe.site.state import read_state
 
 logger = structlog.get_logger()
@@ -51,9 +52,18 @@ async def run_site(
     except (CoframeError, OSError) as error:
         await _answer_pending_audit(directory, str(error))
         raise
-    while round_count != 0:  # An agent returns early after a change of the inputs or the limits.
-        agent = SiteAgent(
-            directory, replace(monitor.settings, data=data or monitor.settings.data), round_count, monitor
-        )
-        await agent.run()
-        round_count = agent.remaining_round_count
+    logs: SiteLogs | None = None
+    apply_count = monitor.apply_count
+    try:
+        while round_count != 0:  # An agent returns early after a change of the inputs or the limits.
+            settings = replace(monitor.settings, data=data or monitor.settings.data)
+            if logs is None or apply_count != monitor.apply_count or not logs.replace_limits(settings):
+                if logs is not None:
+                    logs.close()
+                logs, apply_count = SiteLogs(directory, settings, is_daemon=True), monitor.apply_count
+            agent = SiteAgent(directory, settings, round_count, monitor, logs)
+            await agent.run()
+            round_count = agent.remaining_round_count
+    finally:
+        if logs is not None:
+            logs.close()

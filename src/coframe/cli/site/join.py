@@ -31,6 +31,7 @@ from coframe.site.declaration import (
     restore_missing_settings,
 )
 from coframe.site.disclosure_policy import (
+    LIMIT_FLOORS,
     PinnedLimits,
     check_quorum,
     check_round_disclosure,
@@ -154,6 +155,15 @@ def redeem_invitation(
             check_round_disclosure(config, max(quorum, policy.min_quorum), policy)
         with warn_of_declined_rounds():  # Separately, because a small pool often has both causes.
             check_quorum(quorum, policy)
+        if lowered := [
+            f"{key} = {value}" for key, floor in LIMIT_FLOORS.items() if (value := getattr(policy, key)) < floor
+        ]:
+            floors = " and ".join(f"{key} = {floor}" for key, floor in LIMIT_FLOORS.items())
+            click.echo(
+                f"warning: the site accepts this pool with {' and '.join(lowered)}, so its deltas and the revisions "
+                f"disclose more of its frames. For the usual floors, set {floors} in {settings_path}.",
+                err=True,
+            )
         if policy.min_quorum <= quorum < PinnedLimits().min_quorum:
             click.echo(
                 f"warning: the pool's quorum is {quorum}. {describe_revision_disclosure(quorum)} "

@@ -44,7 +44,8 @@ _COMMANDS = (
             ["--min-transition-count"],
             type=COUNT,
             help="Submit only from logs with this many transitions; 128,000 by default. 0 allows a trial with small "
-            "logs, whose frames a reader of the delta can approximate.",
+            "logs, whose frames a reader of the delta can approximate. A trial also accepts the pool's present steps "
+            "and quorum, and the command prints those that are below the usual floors.",
         ),
         *LOG_OPTIONS,
         create_list_option("--static-camera", "Logs: cameras whose frames need not vary, and so may be disclosed."),
