@@ -6,7 +6,7 @@
 
 **Cause.** Any change of the declaration creates another `SiteAgent`, which created another `SiteLogs`.
 
-**Fix.** `run_site` owns the `SiteLogs`, and gives it the new limits if nothing else differs and `site apply` has not resolved the inputs again. A rescan's split now takes the present minimum of transitions, not that of the first source.
+**Fix.** `run_site` owns the `SiteLogs`, and gives it the new limits if nothing else differs and `site apply` has not resolved the inputs again. It compares stems by content, because each session decodes its own. A rescan's split now takes the present minimum of transitions, not that of the first source.
 
 **Test.** `tests/site/test_limit_edits.py`
 

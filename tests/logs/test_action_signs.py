@@ -19,7 +19,7 @@ FLIPPED_SIGNS = [-1, 1, 1, 1, 1, 1]
 POOL_CONFIGURATION = """
 public_logs = "public"
 logs = { camera = ["top", "wrist"], frame_size = [6, 10] }
-model = { feature_width = 64, hidden_width = 64 }
+model = { feature_width = 64, action_feature_width = 16, hidden_width = 64 }
 """
 
 

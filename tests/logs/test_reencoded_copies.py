@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import closing
 
 import h5py
 import numpy as np
@@ -10,6 +11,7 @@ import safetensors.numpy
 
 from coframe.datasets import LogError, LogOptions, MismatchError, episode_keys, open_logs
 from coframe.site.site_inputs import HELD_OUT_FILE_NAME
+from coframe.site.state import HistoryEntry, SiteStore
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
 from tests.logs.test_site_logs import open_source
 
@@ -202,6 +204,19 @@ def test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_a
             open_source(tmp_path)
     write_episodes(tmp_path, [20])
     assert list_training_names(tmp_path) == {"20_0"} and not list_held_out_names(tmp_path)
+
+
+def test_renumbered_copy_is_not_trained_on_after_the_site_directory_was_copied(tmp_path):
+    write_legacy_site(tmp_path)
+    ended_at_ms = int(1000 * (tmp_path / HELD_OUT_FILE_NAME).stat().st_mtime) + 1
+    with closing(SiteStore(tmp_path)) as store:
+        store.append_history(HistoryEntry(1, ended_at_ms, None, None, None, None))
+    renumber_episodes(tmp_path)
+    for path in tmp_path.glob("logs/old_*"):
+        path.unlink()
+    os.utime(tmp_path / HELD_OUT_FILE_NAME, (time.time() + 60,) * 2)
+    with pytest.raises(LogError, match="--assume episodes_keep_their_names"):
+        open_source(tmp_path)
 
 
 def test_reencoded_episodes_get_the_sides_of_their_names_once_the_operator_confirms_them(tmp_path):

@@ -416,8 +416,26 @@ def test_episodes_adjacent_to_an_outlier_decide_its_unit(tmp_path, monkeypatch, 
         assert source.logs.episode_count == 2
 
 
+def test_slow_motion_in_degrees_is_left_out_although_no_episode_is_fast(tmp_path, monkeypatch, arms_stem):
+    """The actions of both episodes are ordinary in radians, but the second one's frames move 57 times less."""
+    episode = two_arms.create_episode(101)
+    slow_frames = np.rint(episode["top"][0] + (episode["top"] - episode["top"][0].astype(float)) * np.pi / 180)
+    two_arms.write_logs(tmp_path / "logs/0/set", [100])
+    slow_episode = episode | {"top": slow_frames.astype(np.uint8)}
+    write_lerobot_episodes(tmp_path / "logs/1/set", [slow_episode], {"action": two_arms.JOINTS}, 30)
+    draw_directories(monkeypatch, "set", ["set"])
+    for _ in ("first start", "restart"):
+        with open_source(tmp_path, arms_stem, logs=ARMS_OPTIONS) as source:
+            assert source.fill_cache(10**6, b"") == ARMS_TRANSITION_COUNT
+            assert "as slow motion in another unit does" in "".join(source.summarize_left_out())
+    declared = replace(ARMS_OPTIONS, action_scale={"*": 1})
+    assert count_usable_transitions(tmp_path, arms_stem, declared) == 2 * ARMS_TRANSITION_COUNT
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="slow-episodes-in-another-unit: its values are within the pool's ranges"
+    strict=True,
+    raises=AssertionError,
+    reason="slow-episodes-in-another-unit: its values are within the pool's ranges, and its frames change as much",
 )
 def test_slow_episode_in_degrees_within_the_ranges_of_the_pool_is_not_trained_on(tmp_path, monkeypatch, arms_stem):
     for name, seed, factor in (("0/set", 100, 1), ("1/set", 101, 1), ("1/fast", 102, 180 / np.pi)):
@@ -466,14 +484,71 @@ def test_near_copies_do_not_take_a_site_below_its_minimum(tmp_path, min_episode_
             assert (training_count, source.held_out_episode_count) == expected_counts
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: only equal lengths are compared"
-)
 def test_changed_copy_of_a_part_of_a_held_out_episode_is_not_trained_on(tmp_path):
     write_files(tmp_path / "logs", range(3))
     write_changed_copy(tmp_path / "logs/0/0.hdf5", tmp_path / "logs/copy.hdf5", first_row=2)
     training, _ = read_sides(tmp_path, logs=LogOptions(held_out=("0/0.hdf5",)))
     assert training.isdisjoint(read_frames(tmp_path / "logs/copy.hdf5"))
+
+
+def write_timed_episode(path, frames, actions, fps=30):
+    path.parent.mkdir(exist_ok=True)
+    with h5py.File(path, "w") as file:
+        file["observations/images/top"], file["action"], file.attrs["fps"] = frames, actions, fps
+
+
+def list_training_names(directory, parts, fps=30):
+    """Hold out an episode of 300 frames, and add a changed copy of each of `parts`. Indices from 300 are new rows."""
+    generator = np.random.default_rng(0)
+    frames, actions = generator.integers(0, 256, (500, 4, 4, 3), np.uint8), generator.uniform(-1, 1, (500, 3))
+    write_timed_episode(directory / "logs/original.hdf5", frames[:300], actions[:300])
+    write_timed_episode(directory / "logs/other.hdf5", frames[400:], actions[400:])
+    for index, rows in enumerate(parts):
+        write_timed_episode(directory / f"logs/copy_{index}.hdf5", frames[rows] ^ 1, actions[rows].round(2), fps)
+    with open_source(directory, logs=LogOptions(held_out=("original",), frame_stride=2)) as source:
+        return [episode.name for episode in source.batch.training.reader.logs.episodes]
+
+
+@pytest.mark.parametrize(
+    ("parts", "fps"),
+    [
+        ([np.r_[7:90]], 30),
+        ([np.r_[:100], np.r_[100:200], np.r_[200:300]], 30),
+        ([np.r_[90:380]], 30),
+        ([np.r_[1:300:2]], 15),
+    ],
+    ids=["cut", "split", "cut and extended", "every second frame"],
+)
+def test_changed_copy_at_any_offset_is_not_trained_on(tmp_path, parts, fps):
+    assert list_training_names(tmp_path, parts, fps) == ["other"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="changed-copy-of-held-out-episode: only its middle rows are searched"
+)
+def test_changed_copy_whose_middle_is_new_is_not_trained_on(tmp_path):
+    assert list_training_names(tmp_path, [np.r_[250:400]]) == ["other"]
+
+
+def test_original_is_not_scored_again_once_the_logs_no_longer_need_its_near_copy(tmp_path):
+    write_files(tmp_path / "logs", range(6))
+    for path in sorted(tmp_path.glob("logs/0/*")):
+        write_changed_copy(path, path.with_stem(f"copy_{path.stem}"))
+    min_count = int(8.5 * (FRAME_COUNT - 1))
+    trained, held_out = read_sides(tmp_path, min_transition_count=min_count)
+    write_files(tmp_path / "logs", range(6, 12))
+    later_trained, later_held_out = read_sides(tmp_path, min_transition_count=min_count)
+    assert not held_out and not later_held_out and trained < later_trained
+
+
+def test_new_near_copies_of_training_episodes_are_not_scored(tmp_path):
+    write_files(tmp_path / "logs", range(6))
+    trained, _ = read_sides(tmp_path)
+    for path in sorted(tmp_path.glob("logs/0/*")):
+        write_changed_copy(path, path.with_stem(f"copy_{path.stem}"))
+    for _ in range(2):
+        later_trained, held_out = read_sides(tmp_path)
+        assert not held_out and trained < later_trained
 
 
 def test_refill_that_fails_locally_is_reported(tmp_path, logs_directory, monkeypatch):

@@ -85,6 +85,8 @@ def test_no_step_spans_a_pause_in_an_hdf5_file(tmp_path):
     [
         {"timestamp": np.float32(1.7e9 + ROWS / 50)},
         {"timestamp": ROWS // 2 / 25},
+        {"timestamps/arm": 1.7e9 + ROWS // 2 / 18},
+        {"timestamps/arm": 1.7e9 + ROWS // 2 / 27 + 0.09 * (ROWS >= 10)},
         {"timestamp": ROWS[:20] / 50},
         {"timestamp": [b"2026-01-05"] * 30},
         {"sim_time": ROWS / 50, "wall_time": ROWS / 20},
@@ -110,6 +112,12 @@ def test_placeholders_frame_numbers_and_durations_leave_the_nominal_rate(tmp_pat
 def test_values_of_an_uncertain_unit_give_no_frame_rate(tmp_path, datasets):
     write_hdf5(tmp_path, datasets, None)
     assert open_logs(tmp_path).frame_period_s is None
+
+
+@pytest.mark.parametrize("stamps", [1.7e9 + ROWS // 2 / 25, 17 * 10**17 + ROWS // 5 * 10**8])
+def test_repeated_stamps_of_a_slower_sensor_confirm_the_nominal_rate(tmp_path, stamps):
+    write_hdf5(tmp_path, {"timestamps/arm": stamps})
+    assert read_rates(tmp_path) == [50, 50]
 
 
 def test_quantity_with_the_letter_t_contradicts_no_nominal_rate(tmp_path):

@@ -3,7 +3,7 @@
 `read_frame_ids` asserts that each transition is true. The expected failures also equal an ordinary recording.
 """
 
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import av
 import h5py
@@ -13,9 +13,11 @@ import pytest
 from coframe.datasets import (
     LogError,
     LogOptions,
+    LogSource,
     lerobot_reader,
     open_logs,
 )
+from coframe.datasets.disk_cache import DiskCache
 from coframe.datasets.ros.camera import LayoutError, convert_raw_image
 from tests.logs import writers
 from tests.logs.bag_writers import encode_video
@@ -37,25 +39,36 @@ from tests.logs.reading import list_offered_assumptions
 from tests.logs.test_bag_images import H264_OPTIONS
 from tests.logs.test_bag_images import write_video as write_video_topic
 from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
+from tests.logs.test_site_logs import STEM, collect_frames
+
+
+def write_moving_video(path, encoder_name, options, rate=30):
+    with av.open(str(path), "w") as container:
+        stream = container.add_stream(encoder_name, rate, options)
+        stream.codec_context.width = stream.codec_context.height = 64
+        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in create_moving_frames(20)), None):
+            container.mux(stream.encode(frame))
+
+
+def overwrite_keyframe_bytes(path):
+    """Overwrite 16 bytes at each of 40 positions in turn, and yield after each."""
+    with av.open(str(path)) as container:
+        keyframe = next(container.demux(video=0))
+    content = path.read_bytes()
+    for position in keyframe.pos + np.linspace(0.4 * keyframe.size, 0.8 * keyframe.size, 40).astype(int):
+        yield path.write_bytes(content[:position] + b"\x55" * 16 + content[position + 16 :])
 
 
 def count_silent_changes(path, encoder_name, options):
-    """Overwrite 16 bytes at each of 40 positions in turn. Return how often other pixels are read without an error."""
+    """Return how often overwritten bytes are read as other pixels without an error."""
 
     def read_frames():
         lerobot_reader._decode_video(path, [np.arange(20) / 30], 0.49 / 30, (frames := []).append)
         return np.array(frames)
 
-    with av.open(str(path), "w") as container:
-        stream = container.add_stream(encoder_name, 30, options)
-        stream.codec_context.width = stream.codec_context.height = 64
-        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in create_moving_frames(20)), None):
-            container.mux(stream.encode(frame))
-    with av.open(str(path)) as container:
-        keyframe = next(container.demux(video=0))
-    content, expected_frames, change_count = path.read_bytes(), read_frames(), 0
-    for position in keyframe.pos + np.linspace(0.4 * keyframe.size, 0.8 * keyframe.size, 40).astype(int):
-        path.write_bytes(content[:position] + b"\x55" * 16 + content[position + 16 :])
+    write_moving_video(path, encoder_name, options)
+    expected_frames, change_count = read_frames(), 0
+    for _ in overwrite_keyframe_bytes(path):
         with suppress(LogError):
             change_count += not np.array_equal(read_frames(), expected_frames)
     return change_count
@@ -70,6 +83,24 @@ def test_picture_hashes_of_hevc_are_checked(tmp_path):
 )
 def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
     assert count_silent_changes(tmp_path / "a.mp4", *CODECS["hevc"]) == 0
+
+
+def test_video_bytes_that_are_overwritten_after_the_first_read_are_found(tmp_path):
+    def read_frames(*assumptions):
+        logs = open_logs(tmp_path / "logs", LogOptions(assume=assumptions), index_cache=cache)
+        with closing(LogSource(logs, STEM)) as source, suppress(LogError):
+            return collect_frames(source.sample_episodes(10**6, 1, b""))
+        return set()
+
+    cache = DiskCache(tmp_path / "index.sqlite", 1 << 24)
+    writers.write_lerobot_v2(tmp_path / "logs", [20])
+    [path] = tmp_path.glob("logs/videos/**/*.mp4")
+    write_moving_video(path, *CODECS["hevc"], rate=writers.FPS)
+    expected_frames, change_count = read_frames(), 0
+    for _ in overwrite_keyframe_bytes(path):
+        assert read_frames() in (expected_frames, set())
+        change_count += read_frames("changed_frames_are_edits") not in (expected_frames, set())
+    assert expected_frames and change_count > 20
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage-without-checksum: a stop has the same zeros")

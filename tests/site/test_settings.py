@@ -11,10 +11,16 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
-from coframe.site.declaration import commit_manifest, load_settings, read_settings_versions
+from coframe.site.declaration import (
+    commit_manifest,
+    commit_other_settings,
+    load_settings,
+    read_settings_versions,
+    restore_missing_settings,
+)
 from coframe.site.disclosure_policy import LimitPins, PinnedLimits
 from coframe.site.legacy_settings import LIMITS_FILE_NAME
-from coframe.site.manifest import update_manifest
+from coframe.site.manifest import read_manifest, update_manifest
 from coframe.site.settings import check_sources, format_initial_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.work_directory import get_work_directory
@@ -63,6 +69,15 @@ def test_sources_and_their_weights_are_spelled_alike(tmp_path):
     settings = load_settings(tmp_path)
     assert list(map(str, settings.sources)) == [str(tmp_path / "dock"), "s3://bucket/a"]
     assert settings.sampling.source_weights == {str(tmp_path / "dock"): 2, "s3://bucket/a": 3}
+
+
+def test_settings_that_are_restored_with_other_data_keep_only_its_weights(tmp_path):
+    path = tmp_path / "site.toml"
+    path.write_text("data = ['/a', '/b']\n[sampling]\nsource_weights = { '/a' = 2, '/b/' = 3 }")
+    commit_other_settings(tmp_path)
+    path.unlink()
+    restore_missing_settings(tmp_path, read_manifest(tmp_path), {"data": ["/b", "/c"]})
+    assert read_settings_versions(tmp_path).edited.sampling.source_weights == {"/b": 3}
 
 
 def test_source_within_another_is_refused(tmp_path):

@@ -23,6 +23,7 @@ STATEMENTS = {
     "frames_at_nominal_rate": "the frames are evenly spaced at the nominal frame rate, whatever their timestamps are",
     "clocks_are_inputs": "columns that resemble a clock or a counter belong to the action or the state",
     "actions_as_logged": "each action column has the sign and the arm that it has in the pool",
+    "changed_frames_are_edits": "frames that differ from an earlier read of an equally large file are not damaged",
     "libero_original": "the images are upside down, and a row's action precedes its frame",
     "libero_original_upright": "the images are upright, and a row's action precedes its frame",
     "libero_replayed": "the images are upside down, and a row's action follows its frame",

@@ -5,6 +5,7 @@ from functools import cached_property, partial
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.aggregation.validation import HORIZON
 from coframe.datasets.assumptions import group_ambiguities
@@ -60,11 +61,11 @@ class EpisodeBatch:
             episodes = logs.episodes if split is None else split.divide_joined_episodes(logs.episodes)
         self.logs = replace(logs, episodes=episodes)
         self.is_held_out, self.is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
-        self._version_keys = NO_KEYS
+        self._version_keys = self._content_keys = NO_KEYS
         self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
             self._assign_sides(split)
-            self._exclude_changed_copies(split, evaluation_batch or self)
+            self._exclude_changed_copies(split, evaluation_batch or self, np.isin(episodes.ids, used_ids))
         self.training = self.create_reader(1, is_held_out=False)
 
     def _assign_sides(self, split: HeldOutSplit) -> None:
@@ -75,6 +76,7 @@ class EpisodeBatch:
         self.is_held_out, problems, self._version_keys, is_ambiguous, copy_keys, unconfirmed = split.assign_episodes(
             episodes, transition_counts, is_eligible, reading_key, self._scope, key_cache, logs.options.assume
         )
+        self._content_keys = copy_keys[0]
         self.is_assigned, exclusions = ~is_ambiguous, self._hold_out_named_episodes(split, copy_keys)
         self.is_assigned[[*problems, *unconfirmed]] = False
         for group in group_ambiguities(unconfirmed.values(), logs.options.assume):
@@ -99,39 +101,56 @@ class EpisodeBatch:
         indices = np.flatnonzero(self.is_assigned & (self.is_held_out == is_held_out))
         return [BatchEpisode(self.logs, index) for index in indices.tolist()]
 
-    def _exclude_changed_copies(self, split: HeldOutSplit, evaluation_batch: "EpisodeBatch") -> None:
+    def _exclude_changed_copies(
+        self, split: HeldOutSplit, evaluation_batch: "EpisodeBatch", is_known: NDArray[np.bool_]
+    ) -> None:
         """Revisions are scored only on the held-out episodes of `evaluation_batch`.
 
-        If an automatic split needs the copies for `min_transition_count`, their originals are left out instead.
+        An automatic split never scores an original whose copy it trains on: because `min_transition_count` requires
+        the copies, or because the copy `is_known` from an earlier scan and the original is new.
         """
+
+        def report_exclusion(message: str) -> None:
+            self.logs.findings.exclusions.append(message)
+            self.adjustments.append(message)
+
+        def exclude_unscored_originals() -> None:
+            is_unscored[self.is_held_out & np.isin(self._content_keys, split.load_unscored_keys())] = True
+            self.is_assigned[is_unscored] = self.is_held_out[is_unscored] = False
+
+        is_unscored, is_automatic = np.zeros_like(self.is_held_out), not self.logs.options.held_out
+        if is_automatic:
+            exclude_unscored_originals()
         candidates, originals = (
             self._list_episodes(is_held_out=False),
             evaluation_batch._list_episodes(is_held_out=True),
         )
         with require_store():
             pairs = list(find_changed_copies(candidates, originals))
-        if not pairs:
-            return
-        copy_indices, original_indices = (sorted({pair[side].episode_index for pair in pairs}) for side in (0, 1))
-        is_remaining = self.is_assigned & ~self.is_held_out
-        is_remaining[copy_indices] = False
-        remaining_count = int(count_windows(self.logs.episodes, self.step, 1)[is_remaining].sum())
-        if self._scope != BatchScope.ALL or self.logs.options.held_out or split.has_minimum_margin(remaining_count):
-            self.is_assigned[copy_indices] = False
-            cause = (
-                f"{len(copy_indices):,} episodes are not trained on, because they have nearly the actions and the "
-                "frames of a held-out one"
+        if pairs and is_automatic and self._scope == BatchScope.ALL:
+            copy_indices, original_indices = np.array([[item.episode_index for item in pair] for pair in pairs]).T
+            is_remaining = self.is_assigned & ~self.is_held_out
+            is_remaining[copy_indices] = False
+            remaining_count = int(count_windows(self.logs.episodes, self.step, 1)[is_remaining].sum())
+            if split.has_minimum_margin(remaining_count):
+                original_indices = original_indices[is_known[copy_indices] & ~is_known[original_indices]]
+            split.add_unscored_keys(self._content_keys[original_indices])
+            exclude_unscored_originals()
+            pairs = [pair for pair in pairs if not is_unscored[pair[1].episode_index]]
+        if is_unscored.any():
+            first = self.logs.episodes[int(is_unscored.argmax())]
+            report_exclusion(
+                f"{is_unscored.sum():,} held-out episodes are not scored, because the site trains on episodes with "
+                f"nearly their actions and frames, which came first or which min_transition_count required; one is "
+                f"{first.name} of {first.path}"
             )
-        else:
-            self.is_assigned[original_indices] = self.is_held_out[original_indices] = False
-            cause = (
-                f"{len(original_indices):,} held-out episodes are not scored, because min_transition_count requires "
-                "training on episodes with nearly their actions and frames"
+        if indices := sorted({copy.episode_index for copy, _ in pairs}):
+            self.is_assigned[indices] = False
+            first, original = (item.episode for item in pairs[0])
+            report_exclusion(
+                f"{len(indices):,} episodes are not trained on, because they have nearly the actions and the frames of "
+                f"a held-out one; {first.name} of {first.path} resembles {original.name} of {original.path}"
             )
-        first, original = (item.episode for item in pairs[0])
-        message = f"{cause}; {first.name} of {first.path} resembles {original.name} of {original.path}"
-        self.logs.findings.exclusions.append(message)
-        self.adjustments.append(message)
 
     def _hold_out_named_episodes(self, split: HeldOutSplit, copy_keys: EpisodeKeys) -> list[str]:
         """Return the exclusions. Raises MismatchError if named episodes can be among the others, unrecognized."""
@@ -152,6 +171,11 @@ class EpisodeBatch:
         if unmatched and self._scope == BatchScope.EVALUATION:
             return [f"`held_out` has {format_names(unmatched)}, which names no episode of the sample"]
         return []
+
+    def summarize_left_out(self) -> list[str]:
+        messages = list(self.training.ambiguities.values())
+        lines = [f"{len(messages):,} clips are left out as ambiguous: {message}" for message in messages[:1]]
+        return self.logs.findings.summarize_left_out() + lines
 
     def estimate_transition_count(self) -> int:
         """Return the training transitions of all logs. It is exact if the batch is complete."""

@@ -10,10 +10,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.datasets.clip_checks import describe_changed_frames, describe_slow_motion
 from coframe.datasets.clips import ClipFeatures, ClipKey, ClipOrigin, ClipReader
 from coframe.datasets.disk_cache import KEY_SIZE, DiskCache, derive_key, describe_files, describe_metadata
 from coframe.datasets.episode_table import EpisodeTable
-from coframe.datasets.reader import MetadataReader, require_store
+from coframe.datasets.reader import LogError, MetadataReader, require_store
 from coframe.datasets.store import StorePath, parse_source
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
@@ -54,6 +55,7 @@ class FeatureReader:
     ) -> None:
         """`check_episode` raises LogError if the files no longer hold the one episode that it is given."""
         self.reader, self._stem, self._cache, self._check_episode = reader, stem, cache, check_episode
+        self.ambiguities: dict[int, str] = {}  # By clip index: why a clip that was read is left out.
         logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
         inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
         self._key_prefix = derive_key(
@@ -75,13 +77,20 @@ class FeatureReader:
             origin, clip = create_origin(), self.reader.read_clip(clip_index, on_frame)
             self._check_episode(table)  # The files can change during the read.
             features = ClipFeatures.from_clip(clip, self._stem)._replace(origin=origin)
+            logs = self.reader.logs
+            if cause := describe_changed_frames(logs, episode, clip, origin) or describe_slow_motion(
+                logs, features, self._stem
+            ):
+                message = f"{episode.path}: the frames from {start} of episode {episode.name} {cause}"
+                self.ambiguities[clip_index] = message
+                raise LogError(message)
             computed_clips.append(_CachedClip(features, version, self.reader.logs.selection.action_keys))
             return computed_clips[0]
 
         def is_current(clip: _CachedClip) -> bool:
             return clip.episode_version == version and self._has_action_keys(clip)
 
-        (episode_index, _), computed_clips = self.reader.locate_clip(clip_index), list[_CachedClip]()
+        (episode_index, start), computed_clips = self.reader.locate_clip(clip_index), list[_CachedClip]()
         self._check_episode(table := self.reader.logs.episodes[episode_index : episode_index + 1])
         episode, key = table[0], self._key_prefix + _CLIP_KEY.pack(*self.reader.get_clip_key(clip_index))
         content_version = episode.source.reader.describe_version(episode.location)

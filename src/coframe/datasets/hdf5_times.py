@@ -62,6 +62,19 @@ def _read_times(dataset: h5py.Dataset, frames: range, row_count: int) -> Values 
     return times
 
 
+def _confirms_nominal_rate(dataset: h5py.Dataset, frames: range, nominal_period_s: float | None, key: str) -> bool:
+    """Whether `dataset` has the stamps of a slower sensor, which repeat, but keep the nominal pace without a pause."""
+    if not nominal_period_s or dataset.dtype.kind not in "fiu" or dataset.shape[1:] not in ((), (1,), (2,)):
+        return False
+    times = convert_times(np.asarray(dataset[frames.start : frames.stop], np.float64).reshape(len(frames), -1))
+    indices = np.flatnonzero(steps := np.diff(times)) + 1
+    if len(indices) < 3 or not (steps >= 0).all() or steps.max() > 2 * np.median(steps[indices - 1]):
+        return False
+    period = (times[indices[-1]] - times[indices[0]]) / (indices[-1] - indices[0])
+    unit_s = choose_unit(key, times[0] + np.array([0, period]), nominal_period_s)
+    return bool(unit_s and is_same_period(period * unit_s, nominal_period_s))
+
+
 def time_episode(
     group: h5py.Group,
     keys: Sequence[str],
@@ -80,7 +93,11 @@ def time_episode(
             # Another name, such as inference_time, can be that of a duration, and another sensor has its own rows.
             is_clock = not (STAMP_WORDS | ({"time", "times"} if rank < 2 else set())).isdisjoint(split_words(key))
             if isinstance(times, str):
-                if is_clock and (rank < 2 or len(group[key]) == len(group[camera_key])):
+                has_frame_rows = len(group[key]) == len(group[camera_key])
+                if is_clock and (
+                    rank < 2
+                    or (has_frame_rows and not _confirms_nominal_rate(group[key], frames, nominal_period_s, key))
+                ):
                     problem = f"the timestamps in {key} {times}"
             elif (
                 (is_clock or rank < 2 or (nominal_period_s and has_time_word(key)))

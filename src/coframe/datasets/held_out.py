@@ -1,5 +1,6 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
+import math
 import os
 from collections.abc import Callable, Mapping, Sequence, Set
 from enum import Enum, auto
@@ -80,6 +81,7 @@ class _StoredKeys(NamedTuple):
     named: EpisodeKeys = np.empty((0, 2), np.uint64)  # The hash of a pattern of `held_out`, and a key of its episodes.
     legacy_time_s: float = 0.0  # When release 0.3.0 last wrote the file, if `is_legacy`.
     unconfirmed_ids: EpisodeKeys = NO_KEYS  # Names that release 0.3.0 stored, and that can now be other episodes'.
+    unscored: EpisodeKeys = NO_KEYS  # The content keys of held-out episodes whose near copies are trained on.
 
 
 class _Copies(NamedTuple):
@@ -180,8 +182,14 @@ def _find_reused_names(
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
-    def __init__(self, path: Path, min_transition_count: int = 0, thread_count: int = 1) -> None:
-        """Holding out an episode never takes the training side below `min_transition_count`."""
+    def __init__(
+        self, path: Path, min_transition_count: int = 0, thread_count: int = 1, last_run_time_s: float = math.inf
+    ) -> None:
+        """Holding out an episode never takes the training side below `min_transition_count`.
+
+        `last_run_time_s` bounds the time of a file of release 0.3.0, which a copy of the directory resets.
+        """
+        self._last_run_time_s = last_run_time_s
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
     def has_minimum_margin(self, transition_count: int) -> bool:
@@ -394,6 +402,7 @@ class HeldOutSplit:
                 "contents": contents,
                 "is_hashed": np.array([is_hashed]),
                 "named": stored.named,
+                "unscored": stored.unscored,
                 "legacy_time_s": np.array([stored.legacy_time_s]),
                 "unconfirmed_ids": np.union1d(
                     np.setdiff1d(stored.unconfirmed_ids, ids[is_stored]), ids[has_reused_name & ~is_read]
@@ -434,9 +443,23 @@ class HeldOutSplit:
                 rows.append(np.stack([np.full_like(keys, pattern_hash), keys], 1))
             named = np.unique(np.vstack(rows), axis=0)
             if sampled_patterns is not None and self._path.exists() and not np.array_equal(named, stored):
-                sides = safetensors.numpy.load(self._path.read_bytes()) | {"named": named}
-                write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
+                self._replace_tensor("named", named)
         return is_named, untraceable_patterns
+
+    def load_unscored_keys(self) -> EpisodeKeys:
+        return self._load_keys().unscored
+
+    def add_unscored_keys(self, content_keys: EpisodeKeys) -> None:
+        """Call it after `assign_episodes`, which creates the file."""
+        with lock_file(self._path.with_suffix(".lock")):
+            if not np.isin(content_keys, stored := self.load_unscored_keys()).all():
+                self._replace_tensor("unscored", np.union1d(stored, content_keys))
+
+    def _replace_tensor(self, name: str, values: EpisodeKeys) -> None:
+        """The write changes the file's time, which stands for `legacy_time_s` in a file of release 0.3.0."""
+        legacy_time = {"legacy_time_s": np.array([self._load_keys().legacy_time_s])}
+        sides = safetensors.numpy.load(self._path.read_bytes()) | legacy_time | {name: values}
+        write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""
@@ -491,7 +514,10 @@ class HeldOutSplit:
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
                 ambiguous=sides.get("ambiguous", keys.ambiguous),
                 named=sides.get("named", keys.named),
-                legacy_time_s=float(sides.get("legacy_time_s", [self._path.stat().st_mtime])[0]),
+                unscored=sides.get("unscored", keys.unscored),
+                legacy_time_s=float(
+                    sides.get("legacy_time_s", [min(self._path.stat().st_mtime, self._last_run_time_s)])[0]
+                ),
                 unconfirmed_ids=sides.get("unconfirmed_ids", keys.unconfirmed_ids),
                 is_hashed=bool(np.any(sides.get("is_hashed", False))),
             )

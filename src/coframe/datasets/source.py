@@ -106,9 +106,9 @@ class LogSource:
     def summarize_left_out(self) -> list[str]:
         """Return the lines of the first batch, and of the latest one if the logs are sampled."""
         if self.logs.listing.is_complete:
-            return self.logs.findings.summarize_left_out()
+            return self.batch.summarize_left_out()
         samples = dict.fromkeys((self.batch, self._latest_batch))
-        return [f"in a sample: {line}" for batch in samples for line in batch.logs.findings.summarize_left_out()]
+        return [f"in a sample: {line}" for batch in samples for line in batch.summarize_left_out()]
 
     @property
     def frame_stride(self) -> int:

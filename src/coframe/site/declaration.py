@@ -25,6 +25,7 @@ from coframe.site.settings import (
     convert_settings,
     format_sources,
     read_settings_table,
+    remove_unlisted_weights,
     restore_settings_file,
 )
 
@@ -95,7 +96,7 @@ def restore_missing_settings(directory: Path, manifest: Manifest, edits: Table |
     table, edits = build_manifest_table(directory, manifest), edits or {}
     for key, value in edits.items():
         table[key] = table.get(key, {}) | value if isinstance(value, dict) else value
-    restore_settings_file(directory, table)
+    restore_settings_file(directory, remove_unlisted_weights(directory, table))
     if manifest.network is None and "network" not in edits:
         logger.warning("add the credentials to `proxy`", path=str(directory / SETTINGS_FILE_NAME))
 

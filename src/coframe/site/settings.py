@@ -123,6 +123,17 @@ def _resolve_weights(directory: Path, weights: SamplingWeights) -> SamplingWeigh
         raise ConfigError(f"{directory / SETTINGS_FILE_NAME}: `sampling.source_weights`: {error}") from error
 
 
+def remove_unlisted_weights(directory: Path, table: dict[str, Any]) -> dict[str, Any]:
+    """Return ``table`` without the ``sampling.source_weights`` of sources that its ``data`` lacks."""
+    if not (weights := table.get("sampling", {}).get("source_weights")):
+        return table
+    sources = {_locate_source(directory, source) for source in SiteSettings(table.get("data")).sources}
+    weights = {
+        name: value for name, value in weights.items() if _locate_source(directory, parse_source(name)) in sources
+    }
+    return table | {"sampling": table["sampling"] | {"source_weights": weights}}
+
+
 def convert_settings(directory: Path, table: dict[str, Any], pins: LimitPins) -> SiteSettings:
     """Relative paths in ``table`` are relative to ``directory``. ``pins`` has the limits that it omits."""
     settings = convert_config(table, SiteSettings, str(directory / SETTINGS_FILE_NAME))

@@ -61,6 +61,7 @@ from coframe.site.site_inputs import (
     open_other_logs,
     record_inputs,
 )
+from coframe.site.state import read_history
 from coframe.site.work_directory import get_work_directory
 
 RESCAN_TIMEOUT_S = 10.0
@@ -68,6 +69,13 @@ _USAGE_INTERVAL_S = 10.0
 _STOP_POLL_INTERVAL_S = 0.05
 
 logger = structlog.get_logger()
+
+
+def _read_last_run_time(directory: Path) -> float:
+    """Return the Unix time in seconds at which the site's latest round ended, or infinity."""
+    with suppress(CoframeError, OSError, IndexError):
+        return read_history(directory).entries[-1].ended_at_ms / 1000
+    return math.inf
 
 
 class _Index(NamedTuple):
@@ -204,7 +212,7 @@ class SiteLogs:
             self._limit_caches(self._config)
         self.reload_camera()
         self._finish_rescan()
-        if self._is_daemon and self._source is not None and not self._source.logs.listing.is_complete:
+        if self._is_daemon and self._source is not None:  # Later batches and clips can add lines.
             save_left_out(self._directory, self._source.summarize_left_out())
         is_due = time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h
         if (index := self._index) is None or (source := self._source) is None:
@@ -301,7 +309,13 @@ class SiteLogs:
             keep_action_positions(index.logs, stem, index.manifest),
             cast(Stem, self._isolated_stem),
             feature_cache=self._feature_cache,
-            split=self._split or HeldOutSplit(self._record_directory / HELD_OUT_FILE_NAME, min_count, thread_count),
+            split=self._split
+            or HeldOutSplit(
+                self._record_directory / HELD_OUT_FILE_NAME,
+                min_count,
+                thread_count,
+                _read_last_run_time(self._directory),
+            ),
             thread_count=thread_count,
             weights=settings.sampling,
             index_batch=index_next_batch,
@@ -367,12 +381,23 @@ class SiteLogs:
             save_log_usage(self._directory, usage)
             self._usage_time = time.monotonic()
 
+    def _has_source_for(self, stem: Stem) -> bool:
+        """Each session with the pool decodes its own copy of the stem."""
+        if self._source is None or self._stem is None:
+            return False
+        if stem is not self._stem:
+            old, new = self._stem.to_tensors(), stem.to_tensors()
+            if old.keys() != new.keys() or not all(np.array_equal(old[name], new[name]) for name in old):
+                return False
+            self._stem = stem
+        return True
+
     def select_stem(self, stem: Stem, config: PoolConfig | None = None) -> LogSource:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
         if config is not None:  # Matching the logs writes files too.
             self._config = config
             self._limit_caches(config)
-        if self._source is None or stem is not self._stem:
+        if not self._has_source_for(stem):
             self.close()
             self.camera = load_camera_adapter(self._directory, self._settings, stem)
             adapted_stem = apply_camera_adapter(stem, self.camera)
@@ -422,7 +447,7 @@ class SiteLogs:
 
     def resolve_layout(self, stem: Stem) -> InputLayout:
         """Return the layout of the matched logs. While they are not matched, a stored layout saves reading them."""
-        if self._source is None or stem is not self._stem:
+        if not self._has_source_for(stem):
             manifest = read_manifest(self._directory)
             if manifest.layout is not None and manifest.match_hash == hash_match(self._settings.logs, stem):
                 return manifest.layout
