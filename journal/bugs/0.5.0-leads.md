@@ -8,11 +8,11 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - `merge_chains` can lower the region threshold to 1 without `--allow-one-region`, if the outdated copy has one node and trial restores have raised its number.
 - `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
 - A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
-- A counter, or a dataset of times, with an arbitrary name is not recognized.
+- A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
-- Once a site's logs grow, it scores the held-out originals again whose near copies it has trained on. Copying the directory of a site of 0.3.0 resets the file time that the check for renumbered episodes reads.
+- Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
 
 ## Possible outages
@@ -30,7 +30,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - After `pool revert` to a much older revision, the sites object until they regain their lowest error.
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
 - While no successor set is appointed, an opening can wait for retired witnesses although `reconcile` reports a serving pool.
-- HDF5 logs with another sensor's repeated stamps, or float32 Unix times, are left out until `frames_at_nominal_rate`. 10-bit gray LeRobot video is refused with no override.
+- 10-bit gray LeRobot video is refused with no override.
 - During a recovery, `reconcile` with a root key file that holds the competing chain may be refused before it can merge. A join that is interrupted after it has stored the log may be unable to answer a recovery.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
@@ -41,7 +41,6 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A revoked node key, with a member's key, can restart an adoption with headers. A reinstated site reads rounds that had open deltas without an approval.
 - An auditor has no manifest, so without `site.toml` it bypasses its proxy. `site apply --json` accepts a reissued reader without listing it.
 - A core worker that restarts every few seconds resets the overdue time. A publication of over 25 s is a stall, even early in the interval.
-- A repeated `site join --data OTHER` with `sampling.source_weights` writes an invalid `site.toml`, with a clear error. Seen.
 - With approvals on, `pool enroll --roster --csv` exits before it writes the CSV.
 - `check_pool_directory` ignores `--root-key`, yet its error asks for the root key.
 

@@ -264,6 +264,10 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [flipped-bit-discards-round](flipped-bit-discards-round.md) |
 | A lead, or a find in or during a fix | fixed | [founding-server-keeps-connection](founding-server-keeps-connection.md) |
 | A lead, or a find in or during a fix | fixed | [full-disk-blocks-recovery-step](full-disk-blocks-recovery-step.md) |
+| A lead, or a find in or during a fix | fixed | [trained-copy-original-scored](trained-copy-original-scored.md) |
+| A lead, or a find in or during a fix | fixed | [copied-site-resets-scan-time](copied-site-resets-scan-time.md) |
+| A lead, or a find in or during a fix | fixed | [repeated-join-keeps-stale-weights](repeated-join-keeps-stale-weights.md) |
+| A lead, or a find in or during a fix | fixed | [slower-sensor-stamps-refused](slower-sensor-stamps-refused.md) |
 | A lead, or a find in or during a fix | fixed | [near-copies-take-site-below-minimum](near-copies-take-site-below-minimum.md) |
 | A lead, or a find in or during a fix | fixed | [one-step-sample-fails-to-score](one-step-sample-fails-to-score.md) |
 | A lead, or a find in or during a fix | fixed | [reconcile-locks-root-key](reconcile-locks-root-key.md) |

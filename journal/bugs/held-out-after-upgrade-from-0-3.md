@@ -15,6 +15,6 @@
 
 The plan was to ask whenever a stored held-out key matches nothing. But that also holds after old logs were deleted, and for unchanged files that this release reads differently, so ordinary sites would have stopped. A copy under a wholly new name is still [a changed copy](changed-copy-of-held-out-episode.md).
 
-**Test.** `tests/logs/test_changed_logs.py::test_returning_episode_with_the_start_of_another_held_out_episode_is_not_trained_on`, and `tests/logs/test_reencoded_copies.py::test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade` with the two after it. As an expected failure, the first required the episode to be held out, which would hold out new episodes with that start too.
+**Test.** `tests/logs/test_changed_logs.py::test_returning_episode_with_the_start_of_another_held_out_episode_is_not_trained_on`, and `tests/logs/test_reencoded_copies.py::test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade` with the two after it. As an expected failure, the first required the episode to be held out, which would hold out new episodes with that start too: both have the same stored evidence. It now also requires that the episode is on neither side, and held out once `held_out` names it.
 
 **Cost.** A site that encoded its logs again in place, between its last run of 0.3.0 and the upgrade, needs the first assumption once.

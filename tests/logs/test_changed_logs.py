@@ -230,7 +230,12 @@ def test_returning_episode_with_the_start_of_another_held_out_episode_is_not_tra
     for _ in range(2):
         assert returned_frames.isdisjoint(read_sides(tmp_path)[0])
     with open_source(tmp_path) as source:
+        assert returned_frames and source.held_out_episode_count == 1 and len(source.list_training_keys()) == 1
         assert "--assume equal_starts_are_new" in "".join(source.summarize_left_out())
+    shutil.copytree(tmp_path / "logs", tmp_path / "other/logs")
+    shutil.copy(tmp_path / HELD_OUT_FILE_NAME, tmp_path / "other")
+    with open_source(tmp_path / "other", logs=LogOptions(held_out=("renamed.hdf5",))) as source:
+        assert source.held_out_episode_count == 2
     assert returned_frames <= read_sides(tmp_path, logs=LogOptions(assume=("equal_starts_are_new",)))[0]
 
 

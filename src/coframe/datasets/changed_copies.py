@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -136,7 +137,7 @@ def find_changed_copies(
         matches, period_s = [], original.episode.frame_period_s
         for (row_count, rate), group in groups.items():
             stride = max(1, round(1 / (rate * period_s))) if rate and period_s else 1
-            for index, start in _search_actions(parts[row_count, rate], actions, stride):
+            for index, start in islice(_search_actions(parts[row_count, rate], actions, stride), _MAX_PART_COUNT + 1):
                 matches.append(_Match(group[index][0], frames[start::stride][:row_count]))
         yield from (
             (item.candidate, original) for item in _remove_script_runs(matches) if _has_similar_frames(item, original)

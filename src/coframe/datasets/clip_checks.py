@@ -19,7 +19,7 @@ from coframe.model.stem import Stem
 _EDIT_ASSUMPTION = "changed_frames_are_edits"
 # Of a clip's variation to the public logs'. journal/bugs/slow-episodes-in-another-unit.md has the measurements.
 _MIN_ACTION_VARIATION = 0.25
-_MIN_MOTION_RATIO = 1 / 8  # Of the frames' variation to the actions'. Degrees in place of radians divide it by 57.
+_MIN_MOTION_RATIO = 1 / 30  # Of the frames' variation to the actions'. Degrees in place of radians divide it by 57.
 
 
 def measure_variations(features: ClipFeatures, stem: Stem) -> tuple[float, float]:
