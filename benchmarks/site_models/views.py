@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from PIL import Image
 
 from coframe.datasets import open_logs
+from coframe.datasets.clips import Clip
 from coframe.simulation.warehouse import FRAME_SIZE, RawEpisodes, generate_raw_episodes
 
 REAL_FRAME_SIZE = 48, 64
@@ -36,6 +37,18 @@ def generate_view(view: NDArray[np.float32], layout_seed: int, count: int, episo
     pixels = np.tensordot(raw.frames.reshape(-1, FRAME_SIZE**2, 3), view, (1, 1))
     frames = np.rint(pixels).astype(np.uint8).transpose(0, 2, 1).reshape(raw.frames.shape)
     return RawEpisodes(frames, raw.actions, raw.states)
+
+
+def generate_clips(site_seed: int, degrees: int, contrast: float) -> list[Clip]:
+    """Return 256 episodes of a camera that is rotated by ``degrees``."""
+    raw = generate_view(build_view_matrix(12 * degrees, 4320), site_seed, 256)
+    frames = np.uint8((contrast * (raw.frames - raw.frames.mean()) + raw.frames.mean()).clip(0, 255))
+    actions, steps = np.pad(raw.actions, ((0, 0), (0, 1), (0, 0))), np.arange(raw.actions.shape[1])
+    windows = np.stack([steps, steps + 1], axis=1)
+    return [
+        Clip(0, 0, item[None], np.empty((len(item), 0)), row, windows)
+        for item, row in zip(frames, actions, strict=True)
+    ]
 
 
 def list_episodes(raw: RawEpisodes) -> list[RawEpisode]:

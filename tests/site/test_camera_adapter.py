@@ -9,18 +9,20 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.site_models.views import generate_clips
 from coframe.aggregation.assets import PoolAssets, encode_assets
 from coframe.aggregation.centering import center_episodes
 from coframe.datasets import LogOptions, open_logs, read_public_data
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights
+from coframe.model.network import Network
 from coframe.model.stem import prepare_pixels
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.model_config import Recipe
-from coframe.simulation.warehouse import create_stem, generate_raw_episodes
+from coframe.simulation.warehouse import create_stem, generate_mixed_episodes, generate_raw_episodes
 from coframe.site.action_rotation import measure_one_step_ratio
 from coframe.site.camera_adapter import (
     IDENTITY_PARAMETERS,
@@ -30,6 +32,7 @@ from coframe.site.camera_adapter import (
     fold_camera_maps,
     split_cameras,
 )
+from coframe.site.camera_fitting import CameraFitter
 from coframe.site.contributor import TrainingJob
 from coframe.site.declaration import load_settings
 from coframe.site.evaluation_files import FILE_NAMES, StoredCameraAdapter
@@ -141,6 +144,19 @@ def test_first_delta_is_trained_through_the_adapter(
         ratio = measure_one_step_ratio(MODEL, weights, contributor.sample_transitions(job))
     assert (load_camera_adapter(site_directory, settings, assets.stem) is not None) == is_adapted
     assert ratio < MAX_ADAPTED_RATIO if setting else ratio > MIN_UNADAPTED_RATIO
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("contrast", "is_adapted"), [(1, False), (0.25, True)])
+def test_smoothing_justifies_no_adapter_for_the_public_view(pool_assets, contrast, is_adapted):
+    """With a contrast of 1, a fit that smooths the frames and weakens one color lowers the ratio by a quarter."""
+    stem, recipe = create_stem(MODEL), Recipe(1000, 4 * Recipe().step_size)
+    public = generate_mixed_episodes(stem, range(16), 64)
+    examples = EpisodeSource(public).sample_transitions(recipe.local_steps * BATCH_SIZE, b"")
+    weights = train(MODEL, recipe, initialize_weights(MODEL, 1), examples)
+    assets = PoolAssets(stem, examples.current[:512], pool_assets.genesis_embeddings, public)
+    fitter, clips = CameraFitter(Network(MODEL, weights), len(weights), assets), generate_clips(202, 0, contrast)
+    assert (fitter.select_adapter(clips[:128], clips[128:]) is not None) == is_adapted
 
 
 @pytest.mark.slow

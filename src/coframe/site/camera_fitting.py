@@ -28,6 +28,8 @@ from coframe.site.camera_adapter import (
 CLIP_WINDOW_COUNT = 2048  # Decoded for the fit, and as many for the selection.
 # A new adapter must multiply the ratio by less than this. On two episodes, the pool's own view reached 0.82.
 MAX_FIRST_RATIO_FACTOR, MAX_REFIT_RATIO_FACTOR = 0.75, 0.85
+# The same, if its pixel error is no lower than that of smoothed frames. The pool's own view then reached 0.74.
+MAX_SMOOTHING_RATIO_FACTOR = 0.7
 _FIT_TRANSITION_COUNT, _MIN_FIT_TRANSITION_COUNT, _SELECTION_TRANSITION_COUNT = 512, 128, 1024
 _FIT_BUDGET = 4 * 10**9  # Weights times transitions, for each of about 200 evaluations.
 _MAX_ITERATION_COUNT = 12
@@ -147,6 +149,12 @@ class CameraFitter:
         start = min(_list_starts(), key=lambda row: float(np.linalg.norm(compute_residuals(row))))
         return _minimize_error(compute_residuals, start)
 
+    def _create_smoothing_adapter(self) -> CameraAdapter:
+        """A shift by half a pixel averages four pixels, which lowers the pixel error of any view."""
+        parameters = self._identity.copy()
+        parameters[:, [2, 5]] = 1 / np.array(self._assets.stem.frame_size)
+        return CameraAdapter(tuple(map(tuple, parameters.tolist())), ())
+
     def fit_adapter(self, clips: Sequence[Clip]) -> CameraAdapter | None:
         """Fit each camera's map in turn. Return None if the result could overflow the stem's integers."""
         stem, sample, parameters = (
@@ -196,7 +204,10 @@ class CameraFitter:
             selected, errors = None, unadapted_errors
         fitted = [self.fit_adapter(fitted_clips) for fitted_clips, _ in folds]
         ratio, pixel_error = measure_errors(fitted)
-        factor = MAX_FIRST_RATIO_FACTOR if selected is None else MAX_REFIT_RATIO_FACTOR
+        factor = MAX_REFIT_RATIO_FACTOR
+        if selected is None:
+            _, smoothed_error = measure_errors([self._create_smoothing_adapter()] * len(folds))
+            factor = MAX_FIRST_RATIO_FACTOR if pixel_error < smoothed_error else MAX_SMOOTHING_RATIO_FACTOR
         if ratio >= min(1.0, factor * errors[0]) or pixel_error >= errors[1]:
             return selected
         return (fitted[0] if held_out else self.fit_adapter(training)) or selected
