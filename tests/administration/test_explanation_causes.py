@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from coframe.node.dashboard.round_index import RoundIndex
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.error_reports import HeldOutScore
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import Q16_ONE, Comparison, GateHistory, RoundReview
+from coframe.protocol.gate_config import Q16_ONE, Comparison, GateConfig, GateHistory, IncreaseGate, RoundReview
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RefusedAttempt, RoundReport
@@ -23,6 +24,7 @@ from tests.administration.synthetic_reports import build_report, build_verdict
 
 HONEST = {f"site {index}": build_verdict(0.001 * index) for index in range(10)}
 POISONED = HONEST | {f"site {index}": build_verdict(0.09 + 0.001 * index) for index in range(3, 10)}
+HARMFUL_SITES = [f"site {index}" for index in range(9, 2, -1)]
 
 
 async def explain_last_round(reports: Sequence[RoundReport], rosters: Sequence[Collection[str]]) -> Explanation:
@@ -42,6 +44,10 @@ async def explain_last_round(reports: Sequence[RoundReport], rosters: Sequence[C
     return explain_round(await fetch_round_facts(source, stored_reports[len(reports)]))
 
 
+def list_cause_sites(explanation: Explanation) -> list[str | None]:
+    return [cause.site for cause in explanation.causes]
+
+
 def remove_site(verdicts: Mapping, name: str) -> dict:
     return {site: verdict for site, verdict in verdicts.items() if site != name}
 
@@ -57,9 +63,7 @@ def skip_round(report: RoundReport) -> RoundReport:
 
 async def test_site_that_missed_the_base_round_has_not_joined() -> None:
     reports = [build_report(1, remove_site(HONEST, "site 0")), build_report(2, POISONED, 0.1)]
-    (cause,) = (await explain_last_round(reports, [HONEST, HONEST])).causes
-    assert (cause.kind, cause.site) == ("unknown", None) and "site 0" not in cause.description
-    assert "+0.094 error at the gate, which was +0.005 in round 1" in cause.description
+    assert list_cause_sites(await explain_last_round(reports, [HONEST, HONEST])) == HARMFUL_SITES
 
 
 async def test_outlier_that_missed_the_base_round_is_not_called_new() -> None:
@@ -73,7 +77,7 @@ async def test_honest_new_site_is_not_named_beside_a_harmful_majority() -> None:
     explanation = await explain_last_round(
         [build_report(1, earlier), build_report(2, POISONED, 0.1)], [earlier, HONEST]
     )
-    assert [cause.kind for cause in explanation.causes] == ["unknown"]
+    assert list_cause_sites(explanation) == HARMFUL_SITES
 
 
 async def test_harmful_majority_of_new_sites_is_named_without_an_honest_new_site() -> None:
@@ -157,11 +161,31 @@ async def test_refusal_four_rounds_late_stays_in_the_round_that_it_missed(tmp_pa
     assert {number: item.reason for number, item in index.get_site_history("site 0").items()} == {1: "late", 5: None}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="explain-thresholds: the median delta is harmful too, so none is an outlier",
-    raises=AssertionError,
-)
 async def test_harmful_majority_of_old_sites_is_named() -> None:
     explanation = await explain_last_round([build_report(1, HONEST), build_report(2, POISONED, 0.1)], [HONEST, HONEST])
-    assert any("site 9" in cause.description for cause in explanation.causes)
+    assert list_cause_sites(explanation) == HARMFUL_SITES
+    assert "7 of 10 deltas exceed +0.024, which is far above the deltas of round 1" in explanation.causes[0].description
+
+
+def test_majority_that_was_harmful_in_the_base_round_too_is_named() -> None:
+    gate = IncreaseGate(full_weight_limit=Q16_ONE // 200)
+    gates = GateConfig(one_step=gate, five_step=gate)
+    facts = RoundFacts(build_report(2, POISONED, 0.1), build_report(1, POISONED), gates=gates)
+    assert list_cause_sites(explain_round(facts)) == HARMFUL_SITES
+    assert explain_round(facts._replace(report=build_report(2, POISONED))).causes == []  # No regression.
+
+
+async def test_no_site_is_named_if_every_delta_is_harmful() -> None:
+    harmful = dict.fromkeys(HONEST, build_verdict(0.094))
+    explanation = await explain_last_round([build_report(1, HONEST), build_report(2, harmful, 0.1)], [HONEST, HONEST])
+    (cause,) = explanation.causes
+    assert cause.kind == "unknown" and "+0.094 error at the gate, which was +0.005 in round 1" in cause.description
+
+
+def test_damped_delta_names_its_gate() -> None:
+    verdict = build_verdict(0.001, weight=4)
+    report = build_report(1, {"site": replace(verdict, measurements=replace(verdict.measurements, shrinkage=3342))})
+    report = replace(report, record=replace(report.record, version=FORMAT_VERSION))
+    gates = GateConfig(one_step=IncreaseGate(0, 131), shrinkage=IncreaseGate(1114, 371))
+    (item,) = explain_round(RoundFacts(report, gates=gates)).contributions
+    assert "the relative shrinkage of the latents is 0.0510, and full weight ends at 0.0170" in item.message

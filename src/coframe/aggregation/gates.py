@@ -97,6 +97,26 @@ def compute_tolerant_gain(typical_effect: int, measured: Measurements) -> int:
     return (measured.gain or 0) + min(max(4 * effect - 2 * typical_effect, 0), effect * 3 // 2)
 
 
+def list_gated_values(limits: GateConfig, history: GateHistory, measured: Measurements) -> list[GatedValue]:
+    medians = history.medians or GateMedians()
+    values = [
+        GatedValue("the increase of the 1-step validation ratio", limits.one_step, measured.one_step_increase or 0),
+        GatedValue("the increase of the 5-step validation ratio", limits.five_step, measured.five_step_increase or 0),
+        GatedValue("the relative growth of the weights", limits.growth, measured.growth),
+        GatedValue("the relative shrinkage of the latents", limits.shrinkage, measured.shrinkage or 0),
+        GatedValue(
+            "the relative contraction of the weights",
+            limits.contraction or IncreaseGate(),
+            measured.contraction or 0,
+        ),
+    ]
+    margins = compute_increase_margins(history.typical_effect or 0, measured.effect or 0)
+    return [
+        entry._replace(gate=_raise_limit(entry.gate, median, margin))
+        for entry, median, margin in zip(values, astuple(medians), astuple(margins), strict=True)
+    ]
+
+
 def describe_excess(subject: str, value: int, limit: int) -> str:
     return f"{subject} is {value / Q16_ONE:.4f}, above the limit of {limit / Q16_ONE:.4f}"
 
@@ -178,27 +198,6 @@ class Gates(DeltaGates):
     def _normalize_product(self, product: int, clip: int) -> int:
         return min(MAX_RATIO, clip * product // max(self.base_squared_norm, 1))
 
-    def _list_gated_values(self, measured: Measurements) -> list[GatedValue]:
-        limits, medians = self._limits, self._history.medians or GateMedians()
-        values = [
-            GatedValue("the increase of the 1-step validation ratio", limits.one_step, measured.one_step_increase or 0),
-            GatedValue(
-                "the increase of the 5-step validation ratio", limits.five_step, measured.five_step_increase or 0
-            ),
-            GatedValue("the relative growth of the weights", limits.growth, measured.growth),
-            GatedValue("the relative shrinkage of the latents", limits.shrinkage, measured.shrinkage or 0),
-            GatedValue(
-                "the relative contraction of the weights",
-                limits.contraction or IncreaseGate(),
-                measured.contraction or 0,
-            ),
-        ]
-        margins = compute_increase_margins(self._history.typical_effect or 0, measured.effect or 0)
-        return [
-            entry._replace(gate=_raise_limit(entry.gate, median, margin))
-            for entry, median, margin in zip(values, astuple(medians), astuple(margins), strict=True)
-        ]
-
     def _apply_history(self, verdict: Verdict, layers: DeltaLayers, participant: str) -> Verdict:
         """Weight an accepted delta by its gain and its site's history, and attach the sketch for the review."""
         policy, measured = self._limits.review, verdict.measurements
@@ -253,7 +252,7 @@ class Gates(DeltaGates):
         effect = compute_energy(base, scores) * REFERENCE_SCALE**2 // scale**2
         measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale, effect=effect)
         weight = FULL_WEIGHT
-        for subject, gate, increase in self._list_gated_values(measurements):
+        for subject, gate, increase in list_gated_values(limits, self._history, measurements):
             if increase > gate.limit:
                 message = describe_excess(subject, increase, gate.limit)
                 return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)

@@ -7,10 +7,11 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from coframe.aggregation.gates import compute_weight, list_gated_values
 from coframe.aggregation.weight_cap import cap_weights
 from coframe.formats import get_round_format
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
-from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE, GateConfig, Measurements
+from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport, Verdict
 
 DAMPED_WEIGHT = 0.25
 
@@ -41,7 +42,18 @@ class Contribution(Struct, frozen=True):
         return f"{self.reason or self.outcome}: {self.message}" if self.message else self.outcome
 
 
-def convert_verdict(site: str, verdict: Verdict) -> Contribution:
+def _describe_strictest_gate(gates: GateConfig | None, record: RoundRecord, measured: Measurements | None) -> str:
+    """Return an empty string if the gate is unknown. Format versions below 5 have other full-weight limits."""
+    if gates is None or measured is None or record.version < 5:
+        return ""
+    values = list_gated_values(gates, record.get_history(), measured)
+    subject, gate, value = min(values, key=lambda entry: compute_weight(entry.gate, entry.value))
+    if value <= gate.full_weight_limit:
+        return ""
+    return f": {subject} is {value / Q16_ONE:.4f}, and full weight ends at {gate.full_weight_limit / Q16_ONE:.4f}"
+
+
+def convert_verdict(site: str, verdict: Verdict, gate_description: str = "") -> Contribution:
     refusal, measured = verdict.refusal, verdict.measurements
     item = Contribution(site, refusal.reason.value if refusal else None, refusal.message if refusal else None)
     if measured is None:
@@ -65,14 +77,21 @@ def convert_verdict(site: str, verdict: Verdict) -> Contribution:
             cause = f"since the {measured.affiliation.site_count} sites of its organization share one weight"
         return replace(item, message=f"weight {item.weight:.3f}, {cause}.")
     is_penalized = measured.reputation is not UNSET and measured.reputation < DAMPED_WEIGHT * FULL_WEIGHT
-    cause = "for the site's deltas in earlier rounds" if is_penalized else "by the gates"
+    cause = "for the site's deltas in earlier rounds" if is_penalized else f"by the gates{gate_description}"
     message = f"weight {item.weight:.3f}, lowered {cause}. The site should check its logs with `coframe data preview`."
     return replace(item, outcome="damped", message=message)
 
 
-def list_contributions(report: RoundReport, effects: Mapping[str, float] | None = None) -> list[Contribution]:
+def list_contributions(
+    report: RoundReport, effects: Mapping[str, float] | None = None, gates: GateConfig | None = None
+) -> list[Contribution]:
     """Return the saved deltas, ranked. Without recomputed ``effects`` they are estimated from the verdicts."""
-    items = [convert_verdict(submission.participant, submission.verdict) for submission in report.submissions]
+    items = [
+        convert_verdict(
+            entry.participant, entry.verdict, _describe_strictest_gate(gates, report.record, entry.verdict.measurements)
+        )
+        for entry in report.submissions
+    ]
     if report.metrics is not None:
         items = _cap_weights(report, items)
         if effects is None:

@@ -1,5 +1,6 @@
 """Why a round changed the model: what each delta contributed, and the likely causes of a regression."""
 
+import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -100,7 +101,7 @@ def summarize_round(
 
 
 def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None) -> Explanation:
-    contributions = list_contributions(facts.report, effects)
+    contributions = list_contributions(facts.report, effects, facts.gates)
     saved_sites = {item.site for item in contributions}
     attempts = {item.site: item for item in facts.attempts if item.site not in saved_sites}
     contributions += [attempts[site] for site in sorted(attempts)]
@@ -211,6 +212,8 @@ def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequ
             f"others: {format_names(names)}"
         )
         causes.append(Cause("participation", None, None, description))
+    elif summary.is_regression:
+        causes = _list_majority_causes(facts, accepted) or causes
     # The schedule and the quorum act only through the participation, which has a cause of its own.
     if changes := [change for change in facts.config_changes if change.startswith(("recipe.", "gates.", "model"))]:
         causes.append(Cause("configuration", None, None, f"the configuration changed: {'; '.join(changes)}"))
@@ -240,15 +243,41 @@ def _select_worse_sites(accepted: Sequence[Contribution], names: set[str]) -> li
     return [item.site for item in accepted if item.site in names and item.mean_increase > threshold]
 
 
+def _list_base_deltas(facts: RoundFacts) -> list[Contribution]:
+    """Return the accepted deltas of the base revision's round."""
+    return [item for item in list_contributions(facts.previous) if not item.reason] if facts.previous else []
+
+
+def _list_majority_causes(facts: RoundFacts, ranked: Sequence[Contribution]) -> list[Cause]:
+    """A harmful majority is the round's median, so compare it with the base revision's round, or with the calibration.
+
+    If every delta is that high, the base or the configuration is the likelier cause.
+    """
+    limits = {}
+    if facts.previous is not None:
+        limit = compute_outlier_threshold([item.mean_increase for item in _list_base_deltas(facts)], True)
+        limits[f"the deltas of round {facts.previous.record.round_number}"] = limit
+    if facts.gates is not None:
+        total = facts.gates.one_step.full_weight_limit + facts.gates.five_step.full_weight_limit
+        limits["the calibration"] = total / (2 * Q16_ONE) + MIN_REGRESSION_EXCESS
+    source, limit = min(limits.items(), key=lambda item: item[1], default=("", math.inf))
+    high = [item for item in ranked if item.mean_increase > limit]
+    if not len(high) < len(ranked) <= 2 * len(high):
+        return []
+    comparison = f"{len(high)} of {len(ranked)} deltas exceed {limit:+z.3f}, which is far above {source}"
+    return [
+        Cause("site", item.site, item.effect, f"{item.mean_increase:+.3f} error at the gate; {comparison}")
+        for item in high
+    ]
+
+
 def _describe_unknown_cause(facts: RoundFacts, accepted: Sequence[Contribution]) -> str:
     median = _compute_median_increase(accepted)
     description = f"no known cause: no delta stands out from the median of {median:+z.3f} error at the gate"
-    if facts.previous is not None and (
-        items := [item for item in list_contributions(facts.previous) if not item.reason]
-    ):
+    if facts.previous is not None and (items := _list_base_deltas(facts)):
         previous_median = _compute_median_increase(items)
         description += f", which was {previous_median:+z.3f} in round {facts.previous.record.round_number}"
-    return f"{description}. None stands out if most deltas are harmful"
+    return f"{description}. None stands out if all deltas are harmful"
 
 
 def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_regression: bool) -> list[Cause]:

@@ -8,7 +8,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Message
 from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.gate_config import Q16_ONE, GateConfig
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
@@ -43,6 +43,7 @@ class RoundFacts(NamedTuple):
     error_reports: Sequence[ErrorReport] = ()  # The present ones, which cover only recent revisions.
     regression_limit: float | None = None
     base_version: int | None = None  # The format version of the base revision.
+    gates: GateConfig | None = None
 
 
 class _Base(NamedTuple):
@@ -106,4 +107,5 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
         [signed.message for signed in error_reports],
         config.gates.regression_limit / Q16_ONE,
         base_config.version,  # The header of a genesis always has version 1.
+        config.gates,
     )
