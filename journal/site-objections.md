@@ -33,4 +33,4 @@ The first pool reverts 3 or 4 times, where it never did, and its status names th
 ## What remains
 
 A vote comes one round after its revision, so the best revision can be one round's loss beyond the margin. The rise is therefore up to three times `regression_limit`, not once.
-Sites with fewer than 8 episodes hold none out and abstain, so [a pool of such sites](bugs/small-pool-regression.md) has only its withheld episodes. Real logs were not run.
+Sites with fewer than 8 episodes hold none out. They at first abstained, and now [object on the public episodes](bugs/small-pool-regression.md#sites-without-held-out-episodes).

@@ -19,7 +19,7 @@ from scipy import ndimage
 from benchmarks.learning.pools import get_assets
 from coframe.aggregation.centering import center_episodes
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.site_votes import VoteHistory, cast_vote
+from coframe.aggregation.site_votes import VoteHistory, cast_vote, select_objection
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource, interleave_episodes
@@ -66,7 +66,7 @@ def generate_scene_episodes(scene: str, site_seed: int, episode_count: int, epis
 
 @dataclass(frozen=True)
 class VotingSite(TrainingSite):
-    held_out: Episodes | None = None
+    held_out: Episodes | None = None  # None is a small site, which can only object on the public episodes.
     votes: Votes = "honest"
     histories: list[VoteHistory | None] = field(default_factory=lambda: [None])
 
@@ -75,10 +75,11 @@ class VotingSite(TrainingSite):
             return UNSET if self.votes == "none" else self.votes == "always"
         is_best = context.record.base_revision == context.record.best_revision
         margin = context.rules.get_objection_margin(context.config.gates)
+        episodes = self.held_out or context.assets.validation
         vote, self.histories[0] = cast_vote(
-            self.histories[0], context.config.model, context.base_weights, self.held_out, is_best, margin
+            self.histories[0], context.config.model, context.base_weights, episodes, is_best, margin
         )
-        return vote
+        return vote if self.held_out else select_objection(vote)
 
 
 class AgeingPool(Federation):

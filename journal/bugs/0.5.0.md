@@ -115,6 +115,8 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | pilot 4 | fixed | [evaluate-blames-pairing](evaluate-blames-pairing.md) |
 | pilot 5 | fixed | [example-ratios-outdated](example-ratios-outdated.md) |
 | pilot 6 | fixed | [configure-applies-ignored-keys](configure-applies-ignored-keys.md) |
+| pilot, a lead | fixed | [needless-camera-adapter](needless-camera-adapter.md) |
+| pilot, a lead | fixed in part | [damped-delta-names-no-gate](damped-delta-names-no-gate.md) |
 | dashboard 1 | fixed | [stalled-rounds-not-reported](stalled-rounds-not-reported.md) |
 | dashboard 2 | fixed | [extension-counts-sites](extension-counts-sites.md) |
 | dashboard 3 | fixed | [recovery-notice-omits-organizations](recovery-notice-omits-organizations.md) |
@@ -179,8 +181,8 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 23 | fixed in part | [slow-episodes-in-another-unit](slow-episodes-in-another-unit.md) |
 | known 24 | fixed | [held-out-after-upgrade-from-0-3](held-out-after-upgrade-from-0-3.md) |
 | known 25 | fixed in part | [changed-copy-of-held-out-episode](changed-copy-of-held-out-episode.md) |
-| known 26 | open | [explain-thresholds](explain-thresholds.md) |
-| known 27 | open | [error-reports-miss-sites](error-reports-miss-sites.md) |
+| known 26 | fixed in part | [explain-thresholds](explain-thresholds.md) |
+| known 27 | fixed in part | [error-reports-miss-sites](error-reports-miss-sites.md) |
 | known 28 | fixed | [ready-without-certified-key](ready-without-certified-key.md) |
 | known 29 | fixed | [replay-passes-unchecked-rounds](replay-passes-unchecked-rounds.md) |
 | known 30 | open | [old-format-limits](old-format-limits.md) |

@@ -154,7 +154,7 @@ def test_objection_needs_a_majority_that_a_lying_30_percent_cannot_form(
     assert count_objections(votes, 50) == expected
 
 
-def measure_overfitting(definition, has_held_out_episodes):
+def measure_overfitting(definition, has_held_out_episodes, are_public_episodes_trained_on=False):
     """Return the largest rise of the error in other warehouses. The withheld episodes resemble the trained ones."""
     recordings = [generate_episodes(STEM, 400 + index, 10) for index in range(3)]
 
@@ -164,11 +164,12 @@ def measure_overfitting(definition, has_held_out_episodes):
 
     withheld_bytes = encode_withheld_episodes(select_episodes(slice(2), recordings))
     federation = Federation(dataclasses.replace(definition, withheld_bytes=withheld_bytes), 4, 1)
+    if are_public_episodes_trained_on:
+        federation.assets = dataclasses.replace(federation.assets, validation=select_episodes(slice(6), recordings))
     sites = [
         VotingSite(
             EpisodeSource(select_episodes(slice(6), [item])),
-            held_out=select_episodes(slice(6, None), [item]),
-            votes="honest" if has_held_out_episodes else "none",
+            held_out=select_episodes(slice(6, None), [item]) if has_held_out_episodes else None,
         )
         for item in recordings
     ]
@@ -180,20 +181,15 @@ def measure_overfitting(definition, has_held_out_episodes):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "has_held_out_episodes",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="small-pool-regression: no site has episodes to vote with"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_held_out_episodes", [True, False])
 def test_pool_limits_a_loss_that_the_withheld_episodes_do_not_show(definition, has_held_out_episodes):
     assert measure_overfitting(definition, has_held_out_episodes) < 3 * definition.config.gates.regression_limit
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small-pool-regression: no participant can measure it")
+def test_pool_limits_a_loss_that_neither_withheld_nor_public_episodes_show(definition):
+    assert measure_overfitting(definition, False, True) < 3 * definition.config.gates.regression_limit
 
 
 @pytest.mark.parametrize(("vote", "expected"), [(False, 1), ("worse_than_lowest", 0)])

@@ -58,6 +58,9 @@ def list_reports(nodes):
         ([build_score(1, 1.05, public=1.0)], None),
         ([build_score(1, 1.4, rotated=0.5)], "failing"),
         ([build_score(1, 1.25, training=0.7)], None),
+        ([build_score(1, 1.25), build_score(9, 1.25, training=0.4)], "failing"),  # Memorized.
+        ([build_score(1, 1.25, training=0.7), build_score(9, 1.25, training=0.4)], None),
+        ([build_score(1, 1.25), build_score(9, 0.6, training=0.4)], None),
         ([build_score(1, 0.95)], "unlike"),
         ([build_score(1, 0.4), build_score(2, 0.45), build_score(3, 0.55)], "worse"),
         ([build_score(1, 0.5, rotated=0.45), build_score(2, 0.62, rotated=0.4)], None),
@@ -70,11 +73,11 @@ def test_finding_depends_on_the_public_ratio_and_the_best_earlier_one(scores, ex
     assert (error.finding, bool(error.remedy)) == (expected, expected is not None)
 
 
-def test_history_keeps_the_best_score_of_its_sample_and_old_scores_expire():
+def test_history_keeps_the_first_and_the_best_score_of_its_sample_and_old_scores_expire():
     history = ScoreHistory()
     for revision in range(30):
         history = history.add_score("a" * 64, build_score(revision, 0.4 + 0.01 * abs(revision - 5)))
-    assert [score.revision for score in history.scores] == [5, *range(23, 30)]
+    assert [score.revision for score in history.scores] == [0, 5, *range(24, 30)]
     report = ErrorReport("0" * 64, "north", "0" * 64, history.scores)
     assert "worse since revision 5" in assess_reports([report], 32)[0].description
     assert assess_reports([report], 25)[0].revision == 25
@@ -116,6 +119,25 @@ async def test_commitment_carries_the_vote_unless_reports_are_turned_off(pool, s
     await run_audited_round(pool, site_directory)
     votes = [slot.commitment.message.approves_base for slot in pool.slots.values()]
     assert votes == ([False, True] if is_enabled else [UNSET, UNSET])
+
+
+@pytest.mark.parametrize(
+    ("example_count", "factor", "expected"), [(32_000, 0.5, "worse_than_lowest"), (32_000, 2, UNSET), (8, 0.5, UNSET)]
+)
+async def test_small_site_without_held_out_episodes_only_objects(
+    pool, site_directory, tmp_path, monkeypatch, example_count, factor, expected
+):
+    """Each earlier base had ``factor`` times the present ratio on the public episodes."""
+    logs_path = write_view_logs(tmp_path / "few.hdf5", 1, 7)
+    (site_directory / "site.toml").write_text(f'data = "{logs_path}"\n[disclosure]\nmin_transition_count = 0\n')
+    pool.config = replace(pool.config, gates=replace(pool.config.gates, regression_limit=Q16_ONE // 20))
+    await run_audited_round(pool, site_directory)
+    history = load_record(site_directory, VoteHistory)
+    ratio = round(factor * history.first_ratio)
+    save_record(site_directory, VoteHistory(history.sample_hash, ratio, ratio))
+    monkeypatch.setattr(site_model, "DEFAULT_EXAMPLE_COUNT", example_count)
+    await run_audited_round(pool, site_directory)
+    assert [slot.commitment.message.approves_base for slot in pool.slots.values()] == [UNSET, expected]
 
 
 async def test_rounds_and_reports_do_not_wait_for_the_tuned_export(pool, nodes, site_directory, monkeypatch):

@@ -36,9 +36,10 @@ STALE_EPISODES_ADVICE = (
     "Replace them with `coframe pool configure --validation-logs PATH`."
 )
 OBJECTION_ADVICE = (
-    "Most sites find the model worse on their held-out episodes than an earlier revision, so no result becomes the "
-    "best one, and a further loss is reverted. If the validation episodes do not show this, give the pool more "
-    "recordings with `coframe pool configure --validation-logs PATH`."
+    "Most sites find the model worse than an earlier revision, so no result becomes the best one, and a further loss "
+    "is reverted. If the validation episodes do not show this, give the pool more recordings with `coframe pool "
+    "configure --validation-logs PATH`. A small site without held-out episodes judges by the public ones; it needs "
+    "more recordings, or `held_out` under [logs]."
 )
 INCONCLUSIVE_CHECK_ADVICE = (
     "The check of the result was inconclusive: its error is too wide to exclude a regression beyond "

@@ -4,7 +4,7 @@ A site votes for the base if no earlier base had a lower error on its held-out e
 revisions improves for most sites, and overfitting or an oscillation earns no vote. See journal/stale-episodes.md.
 
 From format version 6, a site can also object to the base, which shows a loss that the validation episodes miss. See
-journal/site-objections.md.
+journal/site-objections.md. A site with too few episodes to hold any out objects on the public ones.
 """
 
 from collections.abc import Sequence
@@ -57,6 +57,11 @@ def cast_vote(
     if margin is not None and ratio > history.lowest_ratio + margin:
         vote = "worse_than_best" if ratio > best_ratio + margin else "worse_than_lowest"
     return vote, replace(history, lowest_ratio=min(ratio, history.lowest_ratio), best_ratio=best_ratio)
+
+
+def select_objection(vote: Vote) -> Objection | UnsetType:
+    """Return what a vote on the public episodes may say. They show overfitting, but cannot overrule withheld ones."""
+    return UNSET if isinstance(vote, bool) else vote
 
 
 def _is_sufficient(count: int, votes: Sequence[Vote | UnsetType], quorum: int) -> bool:

@@ -74,10 +74,16 @@ def _exceeds_public_ratio(ratio: float, public_ratio: float, has_rotation: bool)
     return ratio >= public_ratio + (NARROW_MARGIN if ratio >= 1 or has_rotation else WIDE_MARGIN)
 
 
+def _is_high_ratio_confirmed(score: HeldOutScore) -> bool:
+    ratio, public = min(score.one_step, score.training) / Q16_ONE, score.public / Q16_ONE
+    return _exceeds_public_ratio(ratio, public, score.rotated is not None)
+
+
 def assess_scores(site: str, scores: Sequence[HeldOutScore]) -> SiteError:
     """Assess the last of ``scores``.
 
-    One unusual episode can dominate a few held-out ones, so the training episodes must confirm a high ratio.
+    One unusual episode can dominate a few held-out ones, so the training episodes must confirm a high ratio. The model
+    memorizes small logs, so an earlier score's training ratio confirms it too.
     """
     *earlier, score = scores
     ratio, training, public = (value / Q16_ONE for value in (score.one_step, score.training, score.public))
@@ -85,10 +91,13 @@ def assess_scores(site: str, scores: Sequence[HeldOutScore]) -> SiteError:
     best = min(earlier, key=lambda item: item.effective, default=score)
     description = f"revision {score.revision} has a held-out ratio of {ratio:.2f} ({public:.2f} on the public episodes)"
     finding: Finding | None = None
-    if _exceeds_public_ratio(min(ratio, training), public, rotated is not None):
+    is_high = _exceeds_public_ratio(ratio, public, rotated is not None)
+    if is_high and any(map(_is_high_ratio_confirmed, scores)):
         finding = "failing" if ratio >= 1 else "unlike"
         description += f", which {FINDING_TEXTS[finding].summary}"
-    elif _exceeds_public_ratio(ratio, public, rotated is not None):
+        if not _is_high_ratio_confirmed(score):
+            description += f"; the training episodes have fallen to {training:.2f}, so the model has memorized them"
+    elif is_high:
         description += f"; the training episodes have {training:.2f}, so the held-out ones may be unusual"
     if rotated is not None:
         description += f"; with the site's action rotation it has {rotated:.2f}"

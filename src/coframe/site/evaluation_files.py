@@ -21,10 +21,10 @@ class ScoreHistory(Message, frozen=True):
     version: Literal[1] = 1
 
     def add_score(self, sample_hash: str, score: HeldOutScore) -> "ScoreHistory":
-        """Keep the newest scores and the best one. Those of another sample are not comparable, and are dropped."""
+        """Keep the first score, the best and the newest. Those of another sample are not comparable, so are dropped."""
         scores = [item for item in self.scores if item.revision < score.revision and sample_hash == self.sample_hash]
         if len(scores) >= MAX_SCORE_COUNT:
-            del scores[int(scores[0] is min(scores, key=lambda item: item.effective))]
+            del scores[1 + (scores[1] is min(scores, key=lambda item: item.effective))]
         return ScoreHistory(sample_hash, (*scores, score))
 
 

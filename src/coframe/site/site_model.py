@@ -13,7 +13,7 @@ import structlog
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.centering import compute_frame_offset
 from coframe.aggregation.networks import borrow_network
-from coframe.aggregation.site_votes import VoteHistory, cast_vote
+from coframe.aggregation.site_votes import VoteHistory, cast_vote, select_objection
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.datasets import LogSource
 from coframe.datasets.clips import Clip
@@ -227,15 +227,21 @@ class SiteModel:
         return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
 
     def cast_vote(self, is_best: bool) -> Vote | msgspec.UnsetType:
-        """Return the site's vote on this revision as a round's base, or UNSET if it reports no errors."""
-        if not self.settings.disclosure.report_errors or not self.source.held_out_episode_count:
+        """Return the site's vote on this revision as a round's base, or UNSET if it abstains.
+
+        Small logs without held-out episodes use the public ones, which show that the pool overfits. Larger logs do not,
+        since a pool that learns their scenes can get worse on the public episodes.
+        """
+        has_held_out = self.source.held_out_episode_count > 0
+        can_vote = has_held_out or self.source.transition_count < DEFAULT_EXAMPLE_COUNT
+        if not (self.settings.disclosure.report_errors and can_vote):
             return msgspec.UNSET
-        held_out = self.load_transform().transform_episodes(self.held_out)
+        episodes = self.load_transform().transform_episodes(self.held_out) if has_held_out else self.assets.validation
         margin = get_round_format(self.config.version).combining.get_objection_margin(self.config.gates)
         previous = load_record(self.directory, VoteHistory)
-        vote, history = cast_vote(previous, self.config.model, self.weights, held_out, is_best, margin)
+        vote, history = cast_vote(previous, self.config.model, self.weights, episodes, is_best, margin)
         save_record(self.directory, history)
-        return vote
+        return vote if has_held_out else select_objection(vote)
 
     def fine_tune(self) -> TunedModel:
         """Train on the transitions that ``source`` has in memory. Nothing is stored."""
