@@ -15,8 +15,7 @@ from benchmarks.learning.predictive import (
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.model.data import create_generator
-from coframe.protocol.errors import Reason
-from coframe.protocol.rounds import Refusal, Verdict
+from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import FederatedSite
 
 NOISE_RMS, NOISE_SAMPLE_COUNT = 2e-3, 48
@@ -36,11 +35,6 @@ def compute_sharpening(base: Weights, seed: bytes) -> Weights:
         noise = NOISE_RMS * generator.standard_normal(len(base), np.float32)
         total += _compute_sensitivity_gradient(base, noise, draw_sample(get_own_episodes(), seed + bytes([index])))
     return np.asarray(total)
-
-
-class AbsentSite:
-    def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
-        return Verdict(Refusal(Reason.LATE, "absent"))
 
 
 @dataclass

@@ -13,6 +13,7 @@ from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.aggregation.centering import compute_frame_offset, shift_transitions
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
+from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.formats import get_round_format
@@ -21,9 +22,11 @@ from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
 from coframe.model.world_model import WorldModel
 from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
+from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, get_participant
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import generate_centered_held_out_episodes, generate_held_out_episodes
@@ -46,6 +49,11 @@ class CenteringSite(TrainingSite):
         if context.rules.centers_frames:
             transitions = shift_transitions(transitions, compute_frame_offset(context.assets, transitions.current))
         return start_weights, transitions
+
+
+class AbsentSite:
+    def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
+        return Verdict(Refusal(Reason.LATE, "absent"))
 
 
 class Trajectory(msgspec.Struct):

@@ -24,6 +24,7 @@ from benchmarks.learning.pools import (
     MODEL,
     ROUND_COUNT,
     SITE_COUNT,
+    AbsentSite,
     CenteringSite,
     Trajectory,
     create_honest_sites,
@@ -210,8 +211,6 @@ def create_switchers(first: Minority, second: Minority, round_number: int) -> Mi
 
 
 def create_absentees(seed: int) -> list[FederatedSite]:
-    from benchmarks.learning.evasive import AbsentSite  # Only these runs need JAX.
-
     return [AbsentSite()] * BAD_SITE_COUNT
 
 
