@@ -42,4 +42,4 @@ If at least half of the deltas exceed it, each is a cause. If all do, none is, s
 
 The earlier rule worked only where the gates had refused enough of the majority. In five honest pools of three real episodes, 12 of 24 regressions name a site under either rule: one that overfits its single episode.
 
-**Changed tests.** Two tests required "no known cause" for a harmful majority. They now require exactly its sites, and `test_no_site_is_named_if_every_delta_is_harmful` has their other assertion.
+**Changed tests.** Three tests required "no known cause" for a harmful majority. They now require exactly its sites, and `test_no_site_is_named_if_every_delta_is_harmful` has their other assertion.

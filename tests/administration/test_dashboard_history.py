@@ -24,7 +24,13 @@ from tests.administration.browser import list_texts, log_in, wait_for_text
 from tests.administration.synthetic_reports import build_report
 from tests.administration.test_dashboard_faults import open_page, send_refused_commitment
 from tests.administration.test_dashboard_statements import HEALTH, STATUS, load_page
-from tests.administration.test_explanation_causes import HONEST, POISONED, explain_last_round, remove_site
+from tests.administration.test_explanation_causes import (
+    HARMFUL_SITES,
+    HONEST,
+    POISONED,
+    explain_last_round,
+    remove_site,
+)
 from tests.node.test_route_guards import read_status, send_head
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
@@ -125,9 +131,9 @@ async def test_site_that_returns_beside_poisoners_is_not_shown_as_a_cause(tmp_pa
     reports = [build_report(1, remove_site(HONEST, "site 0")), build_report(2, POISONED, 0.1)]
     explanation = await explain_last_round(reports, [HONEST, HONEST])
     load_page(browser, tmp_path, Pages(RoundIndex(tmp_path / "index"), ZERO_DIGEST, 0).render_round(explanation))
-    (cause,) = list_texts(browser, "#causes li")
-    assert "site 0" not in cause and "joined" not in cause
-    assert "+0.094 error at the gate, which was +0.005 in round 1" in cause
+    causes = list_texts(browser, "#causes li")
+    assert [cause.partition(":")[0] for cause in causes] == HARMFUL_SITES
+    assert all("far above the deltas of round 1" in cause and "joined" not in cause for cause in causes)
 
 
 @pytest.mark.parametrize("is_recent", [True, False])
