@@ -25,7 +25,8 @@ The payloads return *after* it, since a recovery waits for only two thirds of th
 | Every site keeps the sealed report | Its bytes grow with the square of the sites. |
 | Use copies after a gap | The first round after it has no base weights, and its fills name payloads of the gap. |
 
-The 368 sites without copies answer a recovery at once, and alone are a quorum. So such a site waits while the replicas advance, and for 30 s after that.
+The 368 sites without copies answer a recovery at once, and alone are a quorum. So a site waits while the replicas advance, and for 30 s after that.
+At first a site with any copy did not wait. But each roster has other replicas, so one with only the later rounds would have answered before its turn.
 
 A round whose report has returned can still lack one site's delta. `replay --allow-lost-rounds` now also lists such a round as lost, where it needed a later `--first-round`.
 

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from coframe.site import kept_rounds
-from coframe.site.kept_rounds import MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
+from coframe.site.kept_rounds import COPY_FILE_NAME, MAX_KEPT_ROUND_COUNT, REPLICA_TIMEOUT_S, KeptRounds
 from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 
 ROUND_COUNT = 10
@@ -42,3 +42,12 @@ async def test_site_without_copies_waits_while_the_replicas_advance(kept, monkey
     monkeypatch.setattr(kept_rounds.asyncio, "sleep", sleep := AsyncMock())
     await kept.supply_copies(Mock(request=AsyncMock(side_effect=missing_rounds)))
     assert sum(call.args[0] for call in sleep.call_args_list) == expected_wait_s
+
+
+async def test_replica_of_later_rounds_uploads_them_after_the_earlier_ones_have_arrived(tmp_path, kept, monkeypatch):
+    for round_number in (4, 5):
+        (tmp_path / KEPT_ROUNDS_DIRECTORY_NAME / str(round_number) / COPY_FILE_NAME).write_bytes(b"%d" % round_number)
+    monkeypatch.setattr(kept_rounds.asyncio, "sleep", AsyncMock())
+    monkeypatch.setattr(kept_rounds, "_upload_content", upload := AsyncMock())
+    await kept.supply_copies(Mock(request=AsyncMock(side_effect=[2, 2, 3, 4, 5, None])))
+    assert [call.args[2] for call in upload.call_args_list] == [b"4", b"5"]

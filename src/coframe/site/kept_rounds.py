@@ -32,12 +32,13 @@ from coframe.site.work_directory import KEPT_ROUNDS_DIRECTORY_NAME
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 
 MAX_KEPT_ROUND_COUNT = 128  # 32 hours of default rounds, so a daily backup is within reach.
+MAX_FETCHED_COUNT = 4  # Copies at one round's end, since the disk limit is applied only before the next round.
 SPARE_DISK_SHARE = 0.25  # Of what max_disk_gb leaves beside a round's files.
 COPY_FILE_NAME = "copy.bin"
 EPOCH_FILE_NAME = "epoch.json"  # The epoch in which the pool had every blob that this site keeps.
 INTACT_ROUND_COUNT = 2  # Old disks lack the newest rounds, so this many intact ones in a row end the search.
 REQUEST_TIMEOUT_S = 10.0
-REPLICA_TIMEOUT_S = 30.0  # A site without copies answers a recovery once no replica has advanced it for this long.
+REPLICA_TIMEOUT_S = 30.0  # A site stops waiting for the other sites' copies once none has arrived for this long.
 POLL_INTERVAL_S = 1.0
 RETRY_POLICY = RetryPolicy(1.0, 60.0)
 
@@ -48,6 +49,17 @@ async def _upload_content(pool: PoolClient, target: str, content: bytes) -> None
     await pool.connection.run_operation(
         lambda attempt: attempt.send_request(Request("PUT", target, object, body=content))
     )
+
+
+async def _fetch_missing_round(pool: PoolClient) -> int:
+    """Return 0 if the pool needs no copy."""
+    reply_type: type[int] = int | None  # type: ignore[assignment]
+    try:
+        return await pool.request("GET", RECOVERY_ROUNDS_PATH, reply_type) or 0
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_FOUND:  # The nodes run 0.5.0.
+            raise
+        return 0
 
 
 class KeptRounds:
@@ -119,12 +131,12 @@ class KeptRounds:
                 del sizes[number]
 
     async def fetch_copies(self, client: PoolClient, ended_round_number: int) -> None:
-        """Download the copy of each round since the newest one that the site has. A recovery can use no gap."""
+        """Download the round's copy, and those of the rounds that the site has just missed."""
         try:
             newest = max(await asyncio.to_thread(self._list_copies), default=ended_round_number - 1)
             async with PoolClient(client.credentials, client.connection.derive_options(REQUEST_TIMEOUT_S)) as pool:
                 pool.connection.set_node_urls(client.connection.node_urls)
-                for number in range(max(newest, ended_round_number - MAX_KEPT_ROUND_COUNT) + 1, ended_round_number + 1):
+                for number in range(max(newest, ended_round_number - MAX_FETCHED_COUNT) + 1, ended_round_number + 1):
                     reply_type: type[SealedRound] = SealedRound | None  # type: ignore[assignment]
                     if (sealed := await pool.request("GET", format_copy_target(number), reply_type)) is not None:
                         update = await pool.download_blob(sealed.update) if sealed.update else b""
@@ -133,25 +145,34 @@ class KeptRounds:
             logger.debug("the copy of an ended round is not stored", cause=str(error))
 
     async def supply_copies(self, pool: PoolClient) -> None:
-        """Upload the copies that a recovery lacks, in order. A site without copies waits for those that have them."""
-        rounds, copies = await asyncio.to_thread(self._list_rounds), await asyncio.to_thread(self._list_copies)
-        reply_type: type[int] = int | None  # type: ignore[assignment]
-        known_number, waited_s = 0, 0.0
+        """Upload the copies that a recovery lacks, in order, and wait while other sites upload theirs.
+
+        Each roster has other replicas, and the sites that lack the next copy are a quorum without those that have it.
+        """
+        rounds, known_number, waited_s = await asyncio.to_thread(self._list_rounds), 0, 0.0
+        while rounds and 0 < (number := await _fetch_missing_round(pool)) <= rounds[-1]:
+            if number != known_number:
+                known_number, waited_s = number, 0.0
+                if await self._upload_copy(pool, number):
+                    continue
+            if waited_s >= REPLICA_TIMEOUT_S:
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+            waited_s += POLL_INTERVAL_S
+
+    async def _upload_copy(self, pool: PoolClient, round_number: int) -> bool:
         try:
-            while rounds and (number := await pool.request("GET", RECOVERY_ROUNDS_PATH, reply_type)) is not None:
-                if number in copies and number != known_number:
-                    content = await asyncio.to_thread(self._get_path(number, COPY_FILE_NAME).read_bytes)
-                    await _upload_content(pool, f"{RECOVERY_ROUNDS_PATH}/{number}", content)
-                elif copies or number > rounds[-1] or (number == known_number and waited_s >= REPLICA_TIMEOUT_S):
-                    return
-                else:
-                    waited_s = POLL_INTERVAL_S + waited_s * (number == known_number)
-                    await asyncio.sleep(POLL_INTERVAL_S)
-                known_number = number
-        except (RefusalError, OSError) as error:
-            if isinstance(error, RefusalError) and (error.reason.is_retryable):
+            content = await asyncio.to_thread(self._get_path(round_number, COPY_FILE_NAME).read_bytes)
+        except OSError:
+            return False
+        try:
+            await _upload_content(pool, f"{RECOVERY_ROUNDS_PATH}/{round_number}", content)
+        except RefusalError as error:
+            if error.reason.is_retryable:
                 raise
-            logger.warning("the pool cannot use the site's copy of an ended round", cause=str(error))
+            logger.warning("the pool cannot use the site's copy of a round", round=round_number, cause=error.message)
+            return False
+        return True
 
     async def return_lost_blobs(self, client: PoolClient, witness: Witness) -> None:
         """After each recovery, upload the site's payloads and answers that the nodes lack. Runs until it is cancelled.

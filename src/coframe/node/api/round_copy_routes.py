@@ -114,7 +114,8 @@ async def upload_lost_blob(call: Call, member: Member) -> None:
     async def receive_blob(blob: BlobRef) -> None:
         async with admit_upload(call, member):
             try:
-                await call.context.runtime.blobs.put(blob, await call.read_body(blob.size))
+                # The reserve is for the publication of the open round.
+                await call.context.runtime.blobs.put(blob, await call.read_body(blob.size), may_use_reserve=False)
             except IntegrityError as error:
                 raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, str(error)) from error
 

@@ -100,11 +100,13 @@ class BlobStore:
         peers, rates = self.peers, self._receiver.arrival_rates
         return serve_peer_port(self.directory, self._network, peers.record_request, rates, peers.send_request)
 
-    async def put(self, blob: BlobRef, data: Bytes) -> None:
+    async def put(self, blob: BlobRef, data: Bytes, may_use_reserve: bool = True) -> None:
         """Return once ``blob`` survives the loss of any minority of the nodes."""
         await run_compute_task(verify_blob, blob, data)
         read_stripe = partial(get_stripe, data)
-        replication = Replication(self._replicator, self._choose_piece(blob), read_stripe, may_use_reserve=True)
+        replication = Replication(
+            self._replicator, self._choose_piece(blob), read_stripe, may_use_reserve=may_use_reserve
+        )
         replication.mark_verified()
         await replication.run()
 
