@@ -216,6 +216,7 @@ def test_round_publishes_without_a_lost_reference(tmp_path: Path) -> None:
             for path in list_pieces(pool, reference):
                 path.unlink()
 
+        pool.sites["west"].kept_rounds.remove_rounds(1)  # Otherwise the site returns it.
         restart_node(pool, delete_reference)
         report = pool.run_round(PRESENT)
         assert (report.skip, report.get_omitted_sites(), report.review.fill_weights) == (None, ("west",), UNSET)
