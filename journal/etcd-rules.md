@@ -29,7 +29,7 @@ Silence is no longer evidence for any action against a majority. Only exclusion 
 | Found | The node with the best log | Unchanged, but **a status may come through relays**. With a cut link, the founders are a bare majority that one of them reaches. | Widened |
 | Rejoin | A waiting node | A quorum, **and a link to its leader** | Narrowed |
 
-No transfer lowers the leader's count of timely links, and the one for links raises it, so they cannot cycle on a fixed pattern. No rule changed which disk is trusted: a relayed status is fetched
+No transfer lowers the leader's count of timely links, and the one for links raises it, so they cannot cycle on a fixed pattern. We believed that no rule changed which disk is trusted, but [the bare majority did](bugs/omitted-survivor-loses-deltas.md). Relays do not: a relayed status is fetched
 for each poll, so the founder's two polls prove what they did.
 
 ## Replacing a slow leader

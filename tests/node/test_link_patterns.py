@@ -15,6 +15,9 @@ from coframe.node.etcd.guard import (
     choose_action,
     find_reason_to_stop,
     find_route,
+    has_surviving_log,
+    is_omitted_from_founding,
+    list_omitted_survivors,
     select_founders,
 )
 from coframe.node.etcd.leader_rules import (
@@ -395,3 +398,29 @@ def test_a_survivor_and_a_node_without_a_vote_found_no_cluster():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="restart-beside-absent-node: it has lost its vote")
 def test_a_node_that_returns_after_the_loss_of_a_second_needs_no_operator():
     assert Action.FOUND in list_survivor_actions("02", "-rs")
+
+
+@pytest.mark.parametrize("regions", ["abc", "aabbc", "abcde"])
+def test_no_claim_that_outlives_a_founding_justifies_another(regions):
+    """Any nodes of the first founding may return with old disks, and with them every other node may be reachable."""
+    stale_counts = {False: 0, True: 0}  # By whether the omitted survivors withdraw their claims.
+    for network in list_networks(regions, (HEALTHY, CUT))[:: 7 if regions == "abcde" else 1]:
+        for excluded_index, best_index in product(network.nodes, repeat=2):
+            voters = [index for index in network.nodes if index != excluded_index]
+            statuses = build_waiting_statuses(network, best_index)
+            for index in voters:
+                statuses[index] = replace(statuses[index], voters=build_voter_view(*voters))
+            view = network.poll_nodes(best_index, statuses)
+            if choose_action(best_index, network.node_set, view).action is not Action.FOUND:
+                continue
+            run_ids = select_founders(best_index, network.node_set, view)
+            founders = {index for index, run_id in enumerate(run_ids) if run_id}
+            omitted = list_omitted_survivors(run_ids, view)
+            founding = [replace(statuses[best_index], state="joining", founder_run_ids=run_ids)]
+            assert all(is_omitted_from_founding(index, founding) for index in omitted)
+            assert not any(is_omitted_from_founding(index, founding) for index in founders)
+            for has_withdrawals in stale_counts:
+                unclaimed = founders.union(omitted if has_withdrawals else ())
+                later = [replace(item, voters=UNSET) if i in unclaimed else item for i, item in enumerate(statuses)]
+                stale_counts[has_withdrawals] += has_surviving_log(network.node_set, later)
+    assert stale_counts[True] == 0 < stale_counts[False]

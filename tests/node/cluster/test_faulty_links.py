@@ -19,8 +19,9 @@ from coframe.node.settings import NodeOptions
 from coframe.testbed.network.links import Conditions, Endpoint
 from coframe.testbed.network.relay import NodeRelays, get_private_host
 from coframe.testbed.workload import Link
+from tests.node.cluster.test_absent_node import wait_for_voter_count
 from tests.support.clusters import MetadataCluster
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 REGIONS = ("a", "b", "c")
 NODES = range(len(REGIONS))
@@ -177,3 +178,33 @@ async def test_a_lagging_member_does_not_wait_for_the_leaders_queue_of_duplicate
         await cluster.create_record(successor, "last", b"value")
         assert await cluster.read_record(lagging_node, "last") == b"value"
         assert cluster.relays.links.count_bytes() - initial_bytes < 12 << 20
+
+
+async def test_a_survivor_that_a_founding_omits_founds_nothing_with_an_old_disk(pool_path):
+    async with run_cluster(pool_path) as (cluster, *_):
+        cluster.kill_node(2)
+        await wait_for_voter_count(cluster, 2)
+        for index in (0, 1):
+            cluster.save_disk(index)
+        cluster.relays.cut_link(0, 1)
+        counts = [cluster.count_events("etcd_cluster_founded", [index]) for index in (0, 1)]
+        cluster.start_node(2)
+        async with asyncio.timeout(TIMEOUT_S):  # Each poll is short, so that the omitted node has no time to rejoin.
+            while not (
+                partners := [i for i in (0, 1) if cluster.count_events("etcd_cluster_founded", [i]) > counts[i]]
+            ):
+                await asyncio.sleep(0.005)
+        (partner,), omitted = partners, 1 - partners[0]
+        cluster.pause_node(omitted)
+        await cluster.wait_until_ready([partner, 2])
+        assert await cluster.create_record(2, "record", b"value") == b"value"
+        cluster.kill_node(2)
+        cluster.restore_disk(partner)
+        cluster.relays.cut_link()
+        cluster.resume_node(omitted)
+        cluster.start_node(partner)
+        with pytest.raises(AssertionError, match=r"nodes \[2\] may have the only current log"):
+            await cluster.wait_until_ready([partner], timeout_s=12)
+        cluster.start_node(2)
+        await cluster.wait_until_ready()
+        assert await cluster.read_record(partner, "record") == b"value"

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import NamedTuple, NoReturn
 
-from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.guard import Statuses, has_withdrawn_claim
 from coframe.node.etcd.log_store import EPOCH_KEY, SUPERVISOR_PREFIX, LogStore, encode_epoch_records
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, wait_for_quorum
 from coframe.node.etcd.steps import FoundingStep
@@ -32,6 +32,7 @@ class Founding(NamedTuple):
     epoch: int
     run_ids: tuple[str, ...]  # By node. A run takes part in at most one founding.
     records: Mapping[str, bytes] | None = None  # None on all founders but the one that imports them.
+    omitted_survivors: tuple[int, ...] = ()  # That one waits until these nodes no longer claim a current log.
 
 
 @contextmanager
@@ -49,6 +50,16 @@ def attribute_failure_to_disk(log_start_s: float) -> Iterator[None]:
             f"the founding failed after this node took {log_start_s:.0f} s to create its etcd log; check the speed of "
             f"its disk: {str(error) or repr(error)}"
         ) from error
+
+
+async def wait_for_withdrawals(founding: Founding, fetch_statuses: Callable[[], Awaitable[Statuses]]) -> None:
+    """A survivor that kept its claim could later found a cluster with an old disk, and without this one's writes."""
+    pending, deadline = set(founding.omitted_survivors), time.monotonic() + MAX_STALL_S
+    while pending:
+        pending -= {index for index, status in enumerate(await fetch_statuses()) if has_withdrawn_claim(status)}
+        if pending and time.monotonic() > deadline:
+            raise UnavailableError(f"nodes {sorted(pending)} have not seen the founding of epoch {founding.epoch}")
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def complete_founding(

@@ -140,7 +140,8 @@ def list_missing_logs(node_set: NodeSet, statuses: Statuses) -> list[int]:
 def has_surviving_log(node_set: NodeSet, statuses: Statuses) -> bool:
     """Return whether every quorum includes a member whose supervisor has kept running, and so has a current disk.
 
-    The reachable voters must be a quorum too. An earlier recovery by this rule has then replaced a surviving member.
+    The reachable voters must be a quorum too. An earlier recovery by this rule has then ended the claims of a quorum:
+    each reachable node has either completed that founding, or withdrawn its claim before the new cluster served.
     """
     reachable = {node.etcd_peer_url: item for node, item in zip(node_set.nodes, statuses, strict=True) if item}
     for view in {status.voters for status in reachable.values() if status.voters is not UNSET}:
@@ -236,6 +237,22 @@ def select_founders(node_index: int, node_set: NodeSet, statuses: Statuses) -> t
         majorities = [indices for indices in combinations(present, len(members) // 2 + 1) if node_index in indices]
         founders = list(max(majorities, key=rank_founders))
     return tuple(present[index].run_id if index in founders else "" for index in range(len(statuses)))
+
+
+def list_omitted_survivors(run_ids: Sequence[str], statuses: Statuses) -> tuple[int, ...]:
+    """Return the nodes that claim a surviving log, and that the founding of ``run_ids`` makes stale."""
+    return tuple(
+        index for index, status in enumerate(statuses) if status and status.voters is not UNSET and not run_ids[index]
+    )
+
+
+def is_omitted_from_founding(node_index: int, statuses: Statuses) -> bool:
+    return any(status and status.founder_run_ids[node_index : node_index + 1] == ("",) for status in statuses)
+
+
+def has_withdrawn_claim(status: MemberStatus | None) -> bool:
+    """A joining node only hides its claim, which returns if the attempt fails."""
+    return status is not None and status.state == "waiting" and status.voters is UNSET
 
 
 def list_founding_members(node_set: NodeSet, run_ids: Sequence[str]) -> list[int]:

@@ -21,7 +21,13 @@ from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
 from coframe.node.etcd.exclusion import VoterExcluder, fetch_voter_view
-from coframe.node.etcd.founding import Founding, attribute_failure_to_disk, complete_founding, raise_on_lost_founder
+from coframe.node.etcd.founding import (
+    Founding,
+    attribute_failure_to_disk,
+    complete_founding,
+    raise_on_lost_founder,
+    wait_for_withdrawals,
+)
 from coframe.node.etcd.guard import (
     Action,
     MemberStatus,
@@ -32,7 +38,9 @@ from coframe.node.etcd.guard import (
     find_reason_to_stop,
     has_link,
     has_override,
+    is_omitted_from_founding,
     list_founding_members,
+    list_omitted_survivors,
     select_founders,
 )
 from coframe.node.etcd.leader_changes import LeaderChanger
@@ -172,7 +180,9 @@ class EtcdMember:
             with suppress(IntegrityError, OSError):
                 if not (await asyncio.to_thread(read_log, best_log.path)).may_change_members(observed[1]):
                     self._surviving_log = best_log.rank, observed[0]
-        return self._surviving_log[1] if self._surviving_log and self._surviving_log[0] == best_log.rank else UNSET
+        if self._surviving_log is not None and self._surviving_log[0] != best_log.rank:
+            self._surviving_log = None  # A claim that a founder has seen absent never returns.
+        return self._surviving_log[1] if self._surviving_log else UNSET
 
     async def _start_waiting(self) -> None:
         self._directory.etcd_socket_path.unlink(missing_ok=True)
@@ -210,6 +220,10 @@ class EtcdMember:
             if self._best_log is None and self._directory.initial_records_path.exists():
                 await self._start_waiting()  # The administrator has founded the pool.
             statuses = await self._state.poll_nodes()
+            if self._surviving_log is not None and is_omitted_from_founding(self._settings.node_index, statuses):
+                self._surviving_log, self._state.member = None, replace(self._state.member, voters=UNSET)
+                log.info("etcd_claim_withdrawn", reason="the other nodes found a cluster without this one")
+                continue
             action, reason = choose_action(self._settings.node_index, self._state.node_set, statuses)
             problem = self._state.describe_identity_problem() if action is Action.WAIT else None
             if self._state.has_duplicate:
@@ -316,7 +330,8 @@ class EtcdMember:
                 break
             await asyncio.sleep(POLL_INTERVAL_S)
         epoch = 1 + max(status.last_epoch or 0 for status in statuses if status)
-        return Founding(epoch, select_founders(self._settings.node_index, self._state.node_set, statuses), records)
+        run_ids = select_founders(self._settings.node_index, self._state.node_set, statuses)
+        return Founding(epoch, run_ids, records, list_omitted_survivors(run_ids, statuses))
 
     async def _found_cluster(self, stack: AsyncExitStack, founding: Founding) -> EtcdProcess:
         state = self._state
@@ -330,14 +345,18 @@ class EtcdMember:
         self._founding_count += 1
         # If all disks are slow, one founder's timeout ends the founding, and the others record no local failure.
         is_needed = self._has_failed or self._founding_count > MAX_SHORT_FOUNDING_COUNT
+
+        async def complete_after_withdrawals() -> None:
+            await wait_for_withdrawals(founding, state.poll_nodes)  # No founder completes without this one's records.
+            await complete_founding(self._gateway, self._logs, founding, self._settings.node_index, is_needed)
+
         started_at = time.monotonic()
         self._start_log(EpochFile(founding.epoch, is_complete=False))
         with attribute_failure_to_disk(time.monotonic() - started_at):
             process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
             reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
             await process.run_while_alive(
-                complete_founding(self._gateway, self._logs, founding, self._settings.node_index, is_needed),
-                raise_on_lost_founder(founding, state.poll_nodes),
+                complete_after_withdrawals(), raise_on_lost_founder(founding, state.poll_nodes)
             )
         log.info("etcd_cluster_founded", epoch=founding.epoch)
         return process
