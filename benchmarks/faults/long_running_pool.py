@@ -25,7 +25,7 @@ from coframe.node.settings import read_settings_file, save_settings
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.storage.blobs import StorageOptions
-from coframe.storage.blobs.maintenance import MAX_REPORT_FRACTION
+from coframe.storage.blobs.maintenance_plan import MAX_REPORT_FRACTION
 from coframe.storage.blobs.space import measure_directory_size
 from tests.support.pool import PoolFixture
 from tests.support.waiting import wait_until

@@ -156,6 +156,10 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | second operator 6 | fixed | [full-restored-disk-blames-sites](full-restored-disk-blames-sites.md) |
 | second operator 7 | fixed | [thread-start-hangs](thread-start-hangs.md) |
 | third clients 1 | fixed | [balancer-keeps-wrong-node](balancer-keeps-wrong-node.md) |
+| third clients 2 | fixed | [abandoned-export-crashes-site](abandoned-export-crashes-site.md) |
+| third clients 3 | fixed | [pinned-export-blocks-rounds](pinned-export-blocks-rounds.md) |
+| third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
+| third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
 | known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
 | known 3 | fixed | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |

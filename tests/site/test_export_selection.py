@@ -1,18 +1,24 @@
 """``export_revision`` pins a site's exports, or keeps them from getting worse."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.connection import Attempt, Request
 from coframe.model.layout import initialize_weights
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.config_files import ConfigError
+from coframe.protocol.errors import UnavailableError
 from coframe.site.declaration import load_settings
 from coframe.site.export_selection import SELECTED_WEIGHTS_FILE_NAME
 from coframe.site.site_model import SiteModel
+from coframe.site.status import read_status
 from tests.site.conftest import MODEL
 from tests.site.test_agent import run_audited_round
 from tests.site.test_commands import run_command
+from tests.site.test_witness import discard_rounds
 from tests.site.view_logs import write_view_logs
 
 pytestmark = pytest.mark.slow
@@ -81,3 +87,37 @@ def test_other_choice_is_refused(site_directory, value):
     path.write_text(f"export_revision = {value}\n{path.read_text()}")
     with pytest.raises(ConfigError, match="export_revision"):
         load_settings(site_directory)
+
+
+@pytest.mark.parametrize("export_revision", ["improving", 2])
+async def test_site_starts_after_a_discontinuity_has_abandoned_its_exported_revision(
+    pool, nodes, site_directory, tmp_path, export_revision
+):
+    settings = {"export_path": tmp_path / "model", "export_revision": export_revision}
+    pool.publish_revisions(1)
+    await run_audited_round(pool, site_directory, **settings)
+    assert read_revision(settings["export_path"]) == 2
+    discard_rounds(pool, 0)
+    for node in nodes:
+        node.uploads.clear()
+    pool.log.force_discontinuity(2, pool.revisions[0], 0)
+    await run_audited_round(pool, site_directory, **settings)
+    assert len(read_status(site_directory, 10).discontinuities) == 1
+    assert pool.revisions[-1].number == 1
+
+
+async def test_unavailable_pinned_revision_costs_no_round(pool, site_directory, tmp_path, monkeypatch):
+    async def send_blob(attempt: Attempt, request: Request) -> None:
+        if pool.revisions[1].weights.digest in request.target:
+            raise UnavailableError("the archive is unreachable")
+        await send_download(attempt, request)
+
+    pool.publish_revisions(3)
+    send_download = Attempt.send_download
+    monkeypatch.setattr(Attempt, "send_download", send_blob)
+    monkeypatch.setattr("coframe.client.connection.LASTING_FAILURE_S", 0)
+    async with asyncio.timeout(60):
+        for _ in range(2):
+            await run_audited_round(pool, site_directory, export_path=tmp_path / "model", export_revision=1)
+    status = await run_command("site", "status", "-d", site_directory)
+    assert "no node serves the revision that export_revision selects" in status

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import IO, Any, Literal
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.admin.events import download_events, read_event_records
 from coframe.client.absent_blobs import is_absent_from_majority
@@ -70,6 +71,7 @@ class BackupManifest(HashedMessage, frozen=True):
     expired_round: Count | UnsetType = UNSET  # This and the next field are those of ``BackupState``.
     retention_round_count: Count | UnsetType = UNSET
     log: LogSegment | UnsetType = UNSET  # Releases before 0.5.0 had none.
+    lost_report_rounds: tuple[Count, ...] | UnsetType = UNSET  # The pool itself had lost their reports.
 
     def verify_signature(self, trust_root: TrustRoot) -> None:
         """Raise ``IntegrityError`` if the manifest has a signature that no key of the pool has made."""
@@ -157,7 +159,12 @@ class Backup:
             blobs += [last_report.record.config, last_report.record.roster]  # The restored pool serves this record.
         for config in _list_configs(history, settings):
             blobs += [config, *decode_message(self.read_blob(config), PoolConfig).list_blobs()]
-        return blobs + [result.message.report for result in history.results]
+        return blobs + self._list_reports()
+
+    def _list_reports(self) -> list[BlobRef]:
+        lost_rounds = set(self.manifest.lost_report_rounds or ())
+        results = (signed.message for signed in self.manifest.history.results)
+        return [result.report for result in results if result.round_number not in lost_rounds]
 
     def list_blobs(self) -> list[BlobRef]:
         """Return the blobs in the backup. Raises ``IntegrityError`` if a required one is missing."""
@@ -166,8 +173,8 @@ class Backup:
             if not (path := get_blob_path(self.directory, blob)).exists():
                 raise IntegrityError(f"{path} is missing from the backup")
         configs = _list_revision_configs(self.manifest.history)
-        for result in self.manifest.history.results:
-            report = decode_message(self.read_blob(result.message.report), RoundReport)
+        for blob in self._list_reports():
+            report = decode_message(self.read_blob(blob), RoundReport)
             blobs += report.list_blobs()
             configs.add(report.record.config)
         for config in configs:
@@ -360,7 +367,7 @@ async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: 
 
 
 async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressCallback | None) -> int:
-    """Complete every round of ``backup``, and return how many of their blobs the pool does not have."""
+    """Complete every round of ``backup`` and its manifest, and return how many blobs the pool does not have."""
     manifest, history = backup.manifest, backup.manifest.history
     saved_count = _count_saved_rounds(backup.directory, history, manifest.has_submissions)
     copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
@@ -383,13 +390,21 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     rebuilt_revisions = [item for item in revisions if backup.list_weight_sources(item) != [item.weights]]
     omitted_blobs = {revision.weights for revision in rebuilt_revisions} | references
     for index, result in enumerate(results):
-        await copier.save_required_blobs([result.message.report])
+        # With its archive, a pool loses the reports that it has evicted. A restored pool runs without them too.
+        is_required = result is history.results[-1]
+        await (copier.save_required_blobs if is_required else copier.save_blobs)([result.message.report])
+        if result.message.report in copier.missing_blobs:
+            continue
         report = decode_message(backup.read_blob(result.message.report), RoundReport)
         blobs = (blob for blob in report.list_blobs() if blob not in omitted_blobs)
         await copier.save_blobs(blobs, is_saved_round=result.message.round_number <= saved_count)
         configs.add(report.record.config)
         if on_progress is not None:
             on_progress(index + 1, len(results))
+    lost_rounds = tuple(
+        item.message.round_number for item in history.results if item.message.report in copier.missing_blobs
+    )
+    backup.manifest = replace(manifest, lost_report_rounds=lost_rounds or UNSET)
     for config in configs:
         await copier.save_config(config)
     for revision in backup.list_required_revisions():  # The files of earlier runs were only sampled so far.
@@ -429,14 +444,14 @@ async def write_backup(
     """
     while True:
         previous_hash = _hash_manifest_file(directory)
-        manifest = await _fetch_manifest(client, directory, has_submissions)
+        backup = Backup(directory, await _fetch_manifest(client, directory, has_submissions))
         try:
-            missing_count = await _save_blobs(client, Backup(directory, manifest), on_progress)
+            missing_count = await _save_blobs(client, backup, on_progress)
         except CoframeError:
             if _hash_manifest_file(directory) == previous_hash:
                 raise
             continue
         with tempfile.TemporaryFile(dir=directory) as events:
             await download_events(client, events)
-            if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest, events):
-                return manifest, missing_count
+            if await asyncio.to_thread(_swap_manifest, directory, previous_hash, backup.manifest, events):
+                return backup.manifest, missing_count

@@ -2,9 +2,10 @@
 
 import asyncio
 import errno
+import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import compress
+from itertools import accumulate, compress
 from pathlib import Path
 
 from msgspec import UNSET
@@ -18,7 +19,7 @@ from coframe.replay.pool_history import ProgressCallback
 from coframe.storage.blobs.archive import format_key, open_archive
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.layout import Piece
-from coframe.storage.blobs.maintenance_plan import MIN_LOCAL_REPORT_COUNT
+from coframe.storage.blobs.maintenance_plan import MAX_REPORT_FRACTION, MIN_LOCAL_REPORT_COUNT
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.store import choose_at_rest_piece
 
@@ -44,6 +45,13 @@ async def _find_archived_blobs(options: StorageOptions, blobs: Sequence[BlobRef]
 
     concurrency = _limit_concurrency(ARCHIVE_READ_CONCURRENCY, blobs)
     return set(compress(blobs, await map_concurrently(is_object_intact, blobs, concurrency)))
+
+
+def _list_evicted_reports(reports: Sequence[BlobRef], options: Sequence[StorageOptions]) -> set[BlobRef]:
+    """Return those that no node keeps beside the archive. A node whose capacity is not set evicts its own excess."""
+    max_bytes = MAX_REPORT_FRACTION * max(item.capacity_bytes or math.inf for item in options)
+    totals = zip(reversed(reports), accumulate(blob.size for blob in reversed(reports)), strict=True)
+    return {blob for blob, total_bytes in totals if total_bytes > max_bytes} - set(reports[-MIN_LOCAL_REPORT_COUNT:])
 
 
 def _check_retention(backup: Backup, retention_round_count: int) -> None:
@@ -91,8 +99,7 @@ class BlobPlacement:
         )
         if any(item.archive_url != options[0].archive_url for item in options):
             return blobs
-        old_reports = {result.message.report for result in results[:-MIN_LOCAL_REPORT_COUNT]}
-        local_blobs = self._required_blobs - old_reports
+        local_blobs = self._required_blobs - _list_evicted_reports([item.message.report for item in results], options)
         candidates = [blob for blob in blobs if blob.round_number and blob not in local_blobs]
         try:
             with ThreadPoolExecutor(1) as executor:  # The caller's thread may have a running event loop.

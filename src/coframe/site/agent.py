@@ -18,6 +18,7 @@ from coframe.client.network_settings import build_client_options
 from coframe.client.node_addresses import follow_node_urls
 from coframe.client.transport import ClientOptions, Exchange, PoolClient
 from coframe.concurrency.retries import RetryPolicy
+from coframe.concurrency.tasks import run_until_first
 from coframe.datasets import LogError
 from coframe.datasets.reader import StoreUnavailableError
 from coframe.model.frame_encoder import EncoderError
@@ -312,6 +313,10 @@ class SiteAgent:
         finally:
             opening.cancel()
             await asyncio.gather(opening, return_exceptions=True)
+        if self._settings.export_path or self._settings.tuned_export_path:
+            with self._record_failure(NoticeKind.EXPORT, "the stored revision cannot be checked", clears_notice=False):
+                await site.witness.fetch_current_log()  # The pool may have abandoned that revision.
+                await site.chain.apply_discontinuities()
         while not self._needs_restart:
             await self._process_revision(site, contributor)
             if self.remaining_round_count == 0:
@@ -400,13 +405,19 @@ class SiteAgent:
                 return
             await site.restore_weights(head.weights)
             weights = await asyncio.to_thread(site.weights.get_weights().copy)  # The next update changes them in place.
-            loaded = await load_revision(site.pool, site.options.cache, head, weights)
+            loaded = await run_until_first(
+                load_revision(site.pool, site.options.cache, head, weights),
+                site.raise_on_outage(f"the configuration of revision {head.number}"),
+            )
             create_model = partial(_create_model, contributor)
             if needs_jobs and self._has_ended_round:
                 with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
                     self._start_scoring(site, await asyncio.to_thread(create_model, loaded))
             selector = ExportSelector(self._directory, self._settings, create_model)
-            selected = await selector.select_revision(site.pool, site.options.cache, loaded)
+            selected = await run_until_first(
+                selector.select_revision(site.pool, site.options.cache, loaded),
+                site.raise_on_outage("the revision that export_revision selects"),
+            )
             pool_id, revision_hash = site.pool.credentials.identity.pool_id, hash_message(selected.header)
             if needs_jobs and self._settings.tuned_export_path is not None:
                 with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):

@@ -40,6 +40,12 @@ async def load_revision(pool: PoolClient, cache: PoolCache, header: Revision, we
     return LoadedRevision(header, config, await cache.get_assets(pool, config.assets), weights)
 
 
+async def _fetch_header(pool: PoolClient, number: int) -> Revision:
+    if not (revisions := await pool.list_revisions(number, 1)):
+        raise CoframeError(f"the pool does not serve revision {number} now")
+    return revisions[0].message
+
+
 class ExportSelector:
     def __init__(
         self, directory: Path, settings: SiteSettings, create_model: Callable[[LoadedRevision], SiteModel]
@@ -60,7 +66,7 @@ class ExportSelector:
         elif self._choice > head.header.number:
             raise CoframeError(f"export_revision is {self._choice}, but the newest revision is {head.header.number}")
         else:
-            header = (await pool.list_revisions(self._choice, 1))[0].message
+            header = await _fetch_header(pool, self._choice)
             weights = np.frombuffer(await pool.download_blob(header.weights), np.int32)
             selected = await load_revision(pool, cache, header, weights)
         if selected is not stored:
@@ -74,7 +80,7 @@ class ExportSelector:
             content = memoryview(await asyncio.to_thread(self._path.read_bytes))
             number, weights = int.from_bytes(content[:_NUMBER_SIZE], "little"), content[_NUMBER_SIZE:]
             if number <= head.number:
-                header = (await pool.list_revisions(number, 1))[0].message
+                header = await _fetch_header(pool, number)
                 if header.weights.digest == await asyncio.to_thread(hash_bytes, weights):
                     return await load_revision(pool, cache, header, np.frombuffer(weights, np.int32))
             logger.warning("the exported revision's weights are damaged or abandoned", path=str(self._path))

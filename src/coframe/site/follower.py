@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import structlog
 from msgspec import UNSET
@@ -198,6 +198,11 @@ class PoolFollower:
             )
             logger.error(str(error), evidence=str(path))
             self._log_conflict = str(error)
+
+    async def raise_on_outage(self, subject: str) -> NoReturn:
+        """Raise ``UnavailableError`` once requests keep failing although the pool serves a round."""
+        await self._wait_for_outage(0)
+        raise UnavailableError(f"no node serves {subject}")
 
     async def _wait_for_outage(self, max_round_number: int) -> Any:
         """Return None once requests keep failing although the pool has opened a round after ``max_round_number``.

@@ -34,6 +34,7 @@ from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
+from tests.node.cluster.test_restore import recover_pool, restore_cluster
 from tests.support.commands import invoke_command
 from tests.support.pool import PoolFixture
 from tests.support.waiting import wait_until
@@ -183,6 +184,42 @@ async def test_restore_gives_up_no_blob_of_the_archive(pool, tmp_path):
     outdated = copy_pool_directory(pool, tmp_path / "outdated", archive_url=archive_url, retention_round_count=1)
     with pytest.raises(CoframeError, match="would delete archived deltas"):
         restore_pool(backup, outdated, tmp_path / "refused")
+
+
+@pytest.mark.parametrize("has_small_disk", [False, True])
+async def test_restored_node_keeps_the_archived_reports_that_a_running_one_keeps(
+    pool, tmp_path, monkeypatch, has_small_disk
+):
+    for round_number in (2, 3):
+        await pool.run_round(round_number)
+    await write_backup(pool.administrator, tmp_path / "backup")
+    backup, archive_url = Backup(tmp_path / "backup"), str(tmp_path / "archive")
+    for blob in (reports := [signed.message.report for signed in backup.manifest.history.results]):
+        (path := tmp_path / "archive" / format_key(blob)).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(backup.read_blob(blob))
+    monkeypatch.setattr("coframe.admin.restored_blobs.MAX_REPORT_FRACTION", 1e-9)
+    source = copy_pool_directory(
+        pool, tmp_path / "source", archive_url=archive_url, capacity_bytes=10**10 * has_small_disk
+    )
+    restore_pool(backup, source, tmp_path / "new")
+    digests = {path.name[:64] for path in tmp_path.glob("new/node-0/data/blobs/pieces-v1/record/*/*")}
+    assert [blob.digest in digests for blob in reports] == [not has_small_disk, True, True]
+
+
+async def test_pool_that_has_lost_an_old_report_can_be_backed_up_and_restored(pool_path, tmp_path):
+    async with PoolFixture(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            for round_number in (1, 2, 3):
+                await pool.run_round(round_number)
+            report = (await pool.administrator.list_results(1, 1))[0].message.report
+            (path,) = pool_path.glob(f"node-0/data/blobs/pieces-v1/record/*/{report.digest}*")
+            path.unlink()
+            manifest, missing_count = await write_backup(pool.administrator, tmp_path / "backup")
+            assert (manifest.lost_report_rounds, missing_count) == ((1,), 1)
+        async with restore_cluster(pool):
+            await recover_pool(pool, "a")
+            assert (await pool.run_round(4))[0].revision == 4
 
 
 async def test_expired_submissions_are_not_lost_after_a_restore(pool_path, tmp_path):

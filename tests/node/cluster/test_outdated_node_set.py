@@ -3,18 +3,24 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from coframe.admin.pool_directory import create_pool
 from coframe.concurrency.tasks import run_until_first
+from coframe.node.detection.round_trips import RoundTripEstimator
 from coframe.node.etcd import supervisor_state
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.replica import MetadataReplica
-from coframe.node.etcd.supervisor_api import OtherNodeError
+from coframe.node.etcd.supervisor_api import OtherNodeError, fetch_status
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import build_address, read_settings_file
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
+from coframe.protocol.releases import RELEASE_HEADER
 from tests.support.definitions import build_untrained_definition
 from tests.support.waiting import wait_until
 
@@ -74,3 +80,15 @@ async def test_removed_node_updates_no_other_node(pool_path, monkeypatch):
     state.adopt_node_set(build_node_set(5))
     await state.update_outdated_nodes()
     send_node_set.assert_not_called()
+
+
+@pytest.mark.parametrize("headers", [{}, {RELEASE_HEADER: "0.6.1"}])
+async def test_node_of_0_5_0_is_named_and_counts_as_absent(pool_path, monkeypatch, headers):
+    async def send_status(_request) -> web.Response:
+        return web.Response(body=encode_message(OUTDATED), headers=headers)
+
+    async with RawTestServer(send_status) as server, aiohttp.ClientSession() as session:
+        reply = await fetch_status(session, 1, str(server.make_url("")), RoundTripEstimator())
+    state, _ = create_supervisor(pool_path, monkeypatch, reply)
+    assert (await state.poll_nodes())[1] == (OUTDATED if headers else None)
+    assert ("nodes [1] run release 0.5.0" in (state.describe_identity_problem() or "")) == (not headers)

@@ -20,6 +20,7 @@ from coframe.node.settings import NodeSettings
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeAddress, NodeSet
+from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
@@ -40,6 +41,10 @@ class OtherNodeError(CoframeError):
         self.status = status
 
 
+class EarlierReleaseError(CoframeError):
+    """A node of 0.5.0 or earlier can read neither this release's status nor its metadata records."""
+
+
 def serve_supervisor_api(
     directory: NodeDirectory,
     settings: NodeSettings,
@@ -52,7 +57,7 @@ def serve_supervisor_api(
     """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
 
     async def handle_status(_request: web.Request) -> web.Response:
-        headers = {NODE_INDEX_HEADER: str(settings.node_index)}
+        headers = {NODE_INDEX_HEADER: str(settings.node_index), RELEASE_HEADER: RELEASE}
         return web.Response(body=encode_message(get_status()), content_type="application/json", headers=headers)
 
     async def handle_node_set(request: web.Request) -> web.Response:
@@ -87,6 +92,8 @@ async def fetch_status(
     try:
         async with asyncio.timeout(timeout_s), send_supervisor_request(session, url, "GET", STATUS_PATH) as response:
             status = decode_message(await response.read(), MemberStatus)
+            if RELEASE_HEADER not in response.headers:
+                return EarlierReleaseError()
             estimator.record_sample(time.monotonic() - sent_at, sent_at)
             actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
             return status if actual_index == str(index) else OtherNodeError(actual_index, index, status)

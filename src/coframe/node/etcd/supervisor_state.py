@@ -24,11 +24,18 @@ from coframe.node.etcd.quorum import PROBE_TIMEOUT_S
 from coframe.node.etcd.read_monitor import ReadMonitor
 from coframe.node.etcd.relay import build_relay_url
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.supervisor_api import OtherNodeError, RoundTrips, fetch_replies, send_node_set
+from coframe.node.etcd.supervisor_api import (
+    EarlierReleaseError,
+    OtherNodeError,
+    RoundTrips,
+    fetch_replies,
+    send_node_set,
+)
 from coframe.node.keys.key_files import read_trust_chain
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
+from coframe.protocol.releases import RELEASE
 from coframe.storage.blobs.status import is_fresh, read_recoding_status
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.gateway import EtcdGateway, Reply
@@ -67,6 +74,7 @@ class SupervisorState:
         self._links = LinkMonitor(session, self._round_trips, lambda status: self.is_other_pool(status.pool_id))
         self._pool_id: str | None = None
         self._foreign_indices: list[int] = []
+        self._earlier_release_indices: list[int] = []
         self._peer_certificate_problem: str | None = None
 
     @property
@@ -195,6 +203,9 @@ class SupervisorState:
         statuses: list[MemberStatus | None] = []
         replies = await fetch_replies(self.session, nodes, self._round_trips, relay_urls)
         self._foreign_indices, self._peer_certificate_problem = [], None
+        self._earlier_release_indices = [
+            index for index, reply in enumerate(replies) if isinstance(reply, EarlierReleaseError)
+        ]
         for index, reply in enumerate(replies):
             status = reply.status if isinstance(reply, OtherNodeError) else reply
             if isinstance(status, MemberStatus) and self.is_other_pool(status.pool_id):
@@ -261,9 +272,14 @@ class SupervisorState:
             await self.update_outdated_nodes()
 
     def describe_identity_problem(self) -> str | None:
-        """Return why a certificate or a pool ID kept the last poll from reaching a node, if one did."""
+        """Return why a certificate, a pool ID or a release kept the last poll from reaching a node, if one did."""
         if self._foreign_indices:
             return f"nodes {self._foreign_indices} belong to another pool than {self._pool_id}; replace them"
+        if self._earlier_release_indices:
+            return (
+                f"nodes {self._earlier_release_indices} run release 0.5.0 or earlier, and this one runs {RELEASE}; "
+                "stop them, and install this release there"
+            )
         own_paths = (self.directory.node_key_pair_path, self.directory.node_ca_path)
         problem = describe_invalid_certificate(own_paths) or self._peer_certificate_problem
         return problem and f"{append_advice(problem)}; `--trust-disk` does not help"

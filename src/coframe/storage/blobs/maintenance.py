@@ -33,6 +33,7 @@ from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import FULL_COPY, Piece, count_tolerated_losses
 from coframe.storage.blobs.maintenance_plan import (
+    MAX_REPORT_FRACTION,
     EndedRound,
     PoolProgress,
     RoundPlan,
@@ -49,7 +50,7 @@ from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms
 
-__all__ = ["MAX_REPORT_FRACTION", "Maintenance", "PoolProgress", "UnreadableReportError"]
+__all__ = ["Maintenance", "PoolProgress", "UnreadableReportError"]
 
 PASS_INTERVAL_S = 1.0
 COLLECTION_INTERVAL_S = 10.0
@@ -59,7 +60,6 @@ RETRY_DELAY_FACTOR = 10  # Listing unfinished rounds again takes at most a tenth
 MAX_LISTING_TIME_S = 0.05  # A longer listing has waited for a failing node.
 MAX_RETRY_DELAY_S = 60.0
 EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhaps a read of its report.
-MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
 REPORT_EVICTION_DELAY_S = 10.0  # Exceeds SPACE_REQUEST_LIFETIME_S, for which a satisfied request stays in effect.
 REFERENCE_SPACE_FACTOR = 4  # Evicted references return to a disk that has room for this many times their size.
 MARKER_RENEWAL_INTERVAL_S = 3 * 3600.0  # An S3 lifecycle rule deletes an object after one day at the earliest.

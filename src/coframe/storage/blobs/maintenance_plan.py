@@ -9,6 +9,7 @@ from coframe.storage.blobs.layout import Piece, count_tolerated_losses
 from coframe.storage.blobs.repair import Inventory
 
 MIN_LOCAL_REPORT_COUNT = 2
+MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
 NO_RETENTION = RetentionWindow()
 
 
