@@ -4,10 +4,9 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 
 ## Possible losses and wrong answers
 
-- The refusal of [a late forked key set](late-key-set-replaces-data-key.md) needs the nodes' confirmed log. Such a chain is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
-- `merge_chains` can lower the region threshold to 1 without `--allow-one-region`, if the outdated copy has one node and trial restores have raised its number.
-- `_has_logged_key_set` admits a revoked key's logs if `admin/` precedes the revocation.
-- A production pool that is recovering from a restart adopts a trial restore's chain from a shared root key file. Seen in a test.
+- A [competing chain](key-sets-in-a-recovery.md) with a later root is still adopted during a rollback's recovery after a log was adopted, and in era 0 without a discontinuity.
+- A recovering production pool with an uncertified node adopts a trial restore's chain from a shared root key file.
+- An administrator who is known only from an adopted log that is not final is not among `unstored_administrators`. A fork would need a second rollback.
 - A counter, or a dataset of times, with an arbitrary name is not recognized. Its values equal those of an axis at constant speed.
 - A recovery that can neither recompute a lost update nor get a site's copy reverts to the head, and loses a round that was already open. That recomputation was never timed on `full`.
 - A timeout that no second region confirms, and an audit that an abort or a restart of all nodes ends, leave no [audit owed](../late-audits.md). A forger that could cause one would have a free draw.
@@ -31,7 +30,7 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - After a rejoin in the same directory with a stopped daemon, the status asks for the daemon with the replaced key, which the join has deleted.
 - While no successor set is appointed, an opening can wait for retired witnesses although `reconcile` reports a serving pool.
 - 10-bit gray LeRobot video is refused with no override.
-- During a recovery, `reconcile` with a root key file that holds the competing chain may be refused before it can merge. A join that is interrupted after it has stored the log may be unable to answer a recovery.
+- A join that is interrupted after it has stored the log may be unable to answer a recovery.
 - After one wrong refusal, each retry of an answer starts at offset 0. On a full disk, the copy after a growth leaves a partial `best-weights.bin`.
 - While 1,000 sites reconnected after a restart, `pool status` took up to 29 s, and failed twice. Seen.
 

@@ -160,13 +160,13 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | third clients 3 | fixed | [pinned-export-blocks-rounds](pinned-export-blocks-rounds.md) |
 | third operator 2 | fixed | [earlier-release-blocks-founding](earlier-release-blocks-founding.md) |
 | third operator 3 | fixed | [lost-report-blocks-backups](lost-report-blocks-backups.md) |
-| known 1 | fixed in part | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
+| known 1 | fixed | [disks-before-first-sites-fork](disks-before-first-sites-fork.md), [enrollment-missing-from-log](enrollment-missing-from-log.md), [repeated-join-forks-chain](repeated-join-forks-chain.md), [revoked-administrator-is-not-awaited](revoked-administrator-is-not-awaited.md) |
 | known 2 | fixed | [disks-before-replaced-sites-fork](disks-before-replaced-sites-fork.md) |
 | known 3 | fixed | [disks-before-a-discontinuity](disks-before-a-discontinuity.md), [discontinuity-missing-from-log](discontinuity-missing-from-log.md) |
 | known 4 | fixed | [upgrade-reissues-revision-number](upgrade-reissues-revision-number.md) |
 | known 5 | fixed | [forged-header-of-earlier-release](forged-header-of-earlier-release.md) |
-| known 6 | open | [small-pools-have-no-slack](small-pools-have-no-slack.md) |
-| known 7 | open | [memory-snapshots-skip-recovery](memory-snapshots-skip-recovery.md) |
+| known 6 | fixed in part | [small-pools-have-no-slack](small-pools-have-no-slack.md) |
+| known 7 | fixed in part | [memory-snapshots-skip-recovery](memory-snapshots-skip-recovery.md) |
 | known 8 | fixed | [margin-after-damage](margin-after-damage.md) |
 | known 9 | fixed | [rollback-drops-saved-deltas](rollback-drops-saved-deltas.md) |
 | known 10 | open in part | [restore-loses-ended-rounds](restore-loses-ended-rounds.md) |
@@ -204,7 +204,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 42 | fixed | [outdated-recovery-plan-crashes](outdated-recovery-plan-crashes.md) |
 | known 43 | open | [restart-beside-absent-node](../restart-beside-absent-node.md) |
 | known 44 | open | [restart-waits-for-sites](restart-waits-for-sites.md) |
-| known 45 | open | [adoption-after-two-restores](adoption-after-two-restores.md) |
+| known 45 | fixed | [adoption-after-two-restores](adoption-after-two-restores.md) |
 | known 46 | open | [slow-founder](slow-founder.md) |
 | known 47 | open | [sites-miss-new-addresses](sites-miss-new-addresses.md) |
 | known 48 | fixed in part | [large-budgets](../large-budgets.md) |
@@ -238,7 +238,8 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 76 | open | [case-scripts](../case-scripts.md) |
 | known 77 | open |  |
 | A lead, or a find in or during a fix | fixed | [restored-disks-serve-abandoned-record](restored-disks-serve-abandoned-record.md) |
-| A lead, or a find in or during a fix | open | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
+| A lead, or a find in or during a fix | fixed | [key-sets-in-a-recovery](key-sets-in-a-recovery.md) |
+| A lead, or a find in or during a fix | fixed | [abandoned-rotation-locks-site-out](abandoned-rotation-locks-site-out.md) |
 | A lead, or a find in or during a fix | fixed | [backup-skips-retained-rounds](backup-skips-retained-rounds.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-changes-sides](clock-column-changes-sides.md) |
 | A lead, or a find in or during a fix | fixed | [clock-column-stops-upgraded-site](clock-column-stops-upgraded-site.md) |

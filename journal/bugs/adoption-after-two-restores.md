@@ -8,6 +8,9 @@
 
 **Cause.** The loss of weights leaves no signed trace, so the first choice looks forged.
 
-**Open.** No fix was attempted. Both regions could sign that choice.
+**Fix.** A recovery that finds the weights of the signed best revision writes the lost rounds' placeholders again, with that revision. So the pool also gets its best revision back.
+Having both regions sign the first choice would need a new signed message, and a second region during a recovery.
 
-**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them`, an expected failure.
+**Cost.** A recovery whose newest round is a lost one reads its placeholder, and the best weights if it had given them up.
+
+**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them`, earlier an expected failure.

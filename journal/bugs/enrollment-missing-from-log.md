@@ -1,6 +1,6 @@
 # A site whose enrollment the administrator's log lacks is not awaited
 
-**ID:** the rest of [known 1](disks-before-first-sites-fork.md). It is fixed for the HTTP API and for a command that dies, and open for an outdated directory.
+**ID:** the rest of [known 1](disks-before-first-sites-fork.md).
 
 **Found by:** the developers, and reproduced in the simulator by a model testing the witness rules.
 
@@ -16,15 +16,29 @@ At first the core worker cleared the index from the stored reply. A test on real
 **Cost.** `pool enroll` stores its entry anyway, so it costs one more write. A pool that is enrolled only through the API withholds its first revision until any `coframe pool` command has run, and its status says so.
 The same holds after a discontinuity or the revocation of all sites.
 
-**Open.** The directory that answers the recovery can be another than the one that acknowledged: a second copy, or read-only credentials, which acknowledge from memory.
-The nodes, that directory and the running sites then hold exactly what a new pool holds after a restart, and the time says nothing either, since a new pool may be off for any time. Two refusals were considered, and neither was built:
+## A second copy of the directory
 
-| Option | Why not |
+The directory that answered the recovery could be another than the one that had acknowledged: a second copy, or read-only credentials, which acknowledged from memory.
+The nodes, that directory and the running sites then hold exactly what a new pool holds after a restart. So no message and no clock can tell the two apart, and a witness must be one directory.
+
+| Option | Why it lost or won |
 |---|---|
-| Read-only credentials do not acknowledge | The writable copy that then must is not the one that answers later, so the fork stays. |
+| Only read-only credentials do not acknowledge | The writable copy that then must is not the one that answers later. |
 | Each restart without witnesses needs the root key | Its holder has no more evidence than the directory. The numbers would still recur, only under a discontinuity. |
+| A site of each earlier enrollment must store the first appointment | Disks without any site still fork, and a first site that never runs blocks the pool. |
+| The nodes register each directory, and wait for all | A temporary copy would block every later recovery. A handover is safe only while sites can make it final, and so not at a discontinuity. |
+| **One directory is the *original*, and every other abstains** | Built. The original cannot know that it was copied, but a copy can. |
 
-Run any `coframe pool` command in each copy after the first enrollment.
+The directory that founds the pool, or joins it, stores an empty file and a record of its `st_ctime_ns`. No tool copies that time, and a rename keeps it. An inode number would recur on two fresh volumes, and survive a `cp` over the original.
+A copy still stores the log and offers it to a recovery, but neither acknowledges nor promises. A read-only original promises only with the log that it has on disk. A restore's directory is the original if its source was.
+`pool reconcile` and `simulate` refuse where the pool would wait for them in vain. `pool reconcile --no-other-copies` makes a copy the original. That is the operator's statement that no other directory is used again, which only they can know.
 
-**Test.** In `tests/deterministic/recovery/test_scripted_outages.py`: `test_enrollment_that_no_administrator_has_stored_starts_no_second_chain`, whose site now runs for 20 s where it had to publish before;
-`test_site_is_awaited_once_a_later_command_has_stored_its_enrollment`; and the expected failure `test_outdated_copy_of_the_administrators_directory_starts_no_second_chain`.
+**A new administrator was the same hole.** I found it while asking how else a copy could get an acknowledgment. The HTTP API, or a copy, enrolls a second administrator, who enrolls a site and acknowledges that.
+Earlier disks know only the first one, whose log has neither. The simulator forked. The log's state now lists `unstored_administrators`, whose acknowledgments count only after an earlier administrator or the sites have stored their enrollment.
+
+**Cost.** A directory that was moved to another disk, restored from a backup, or changed by `chown -R` needs `--no-other-copies` once: before the first sites, after a discontinuity or a restore, or after an outage of over an hour. Each command reads two more small files.
+
+**Limits.** A disk image of the administrator's machine is the original rolled back, and so a faulty witness. Each writable copy that 0.5.0 has used becomes an original, since nothing tells them apart; the upgrade says to keep one.
+
+**Test.** `tests/administration/test_copied_directory.py`, on real nodes, replaces the simulator's expected failure, which has no directories. In `tests/deterministic/recovery/test_scripted_outages.py`: `test_enrollment_that_no_administrator_has_stored_starts_no_second_chain`,
+`test_site_is_awaited_once_a_later_command_has_stored_its_enrollment` and `test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain`.

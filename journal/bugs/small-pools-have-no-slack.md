@@ -1,13 +1,26 @@
 # Most pools below 8 sites tolerate no faulty witness
 
-**ID:** `known 6` of 0.5.0.
+**ID:** `known 6` of 0.5.0. It is fixed from 4 organizations and a quorum of 3 on, and so for every default pool but that of three.
 
 **Found by:** the developers; a model that read the journal listed it again.
 
 **How it showed.** One site that is rolled back with the nodes lets a recovery reuse the number of a final revision.
 
-**Cause.** W + R is only n + 1 in those pools.
+**Cause.** W + R was only n + 1 in those pools, and in every pool whose quorum is at most a third of it.
 
-**Open.** At a quorum of 1, one site is the only holder, so no read quorum helps. Otherwise a slack needs R = n, and one absent site would then block each restart. No fix was attempted.
+**Fix.** From a W of 3 on, R is at least n − W + 2. The nodes appoint the new set by themselves.
 
-**Test.** `tests/deterministic/recovery/test_scripted_outages.py::test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain`, an expected failure.
+**Cost.** These are the binomial probabilities that R sites answer at once, if each does with probability 0.9.
+
+| n, quorum | R before | R now |
+|---|---|---|
+| 4, 3 and 5, 3 | 3 and 4 | The same; they had a slack |
+| 6, 3 | 4: 0.98 | 5: 0.89 |
+| 7, 3 | 5: 0.97 | 6: 0.85 |
+
+**Open.** At W = 1, the faulty site is the only holder of the revision, so no evidence is left anywhere. W cannot rise: it would exceed the sites of a published round, or make a dead site impossible to revoke.
+
+At W = 2, a slack needs R = n. Any three of these exclude the fourth: three sites, one absent in a round, one absent in a recovery, and one faulty. R = n was rejected, since the faulty site could then block each restart by staying silent.
+So could one that the administrator has just revoked, which `test_key_that_was_withdrawn_after_the_last_round_never_works_again` forbids. The way out would be a discontinuity, which gives up the same revisions.
+
+**Test.** In `tests/deterministic/recovery/test_scripted_outages.py`, `test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_three` forks without the fix. The test without that suffix is the expected failure, at W = 1.

@@ -112,7 +112,8 @@ class Operator:
         if name == "restore":
             self.directory = output_directory
             await self._start_cluster()
-            await self.run_program("pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60)
+            options = ["--no-other-copies"] * bool(self.offline_directory)
+            await self.run_program("pool", "reconcile", "--wait-s", STEP_TIMEOUT_S - 60, *options)
         elif name in NODE_COMMANDS:
             if name in ("replace-node", "move-node"):
                 self.cluster.kill_node(index)

@@ -13,6 +13,7 @@ from coframe.admin.pki import create_successor
 from coframe.admin.pool_directory import load_authorities
 from coframe.admin.root_key import RootKeyFile
 from coframe.client.credentials import Credentials, load_credentials
+from coframe.client.original_directory import write_claim
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
@@ -49,11 +50,13 @@ def sign_trial_key_sets(root_key_path: Path, count: int) -> None:
         file.save_record(replace(file.record, chain=chain))
 
 
-async def restore_offline_copy(pool: KeyPool, tmp_path: Path, *options: object) -> None:
+async def restore_offline_copy(pool: KeyPool, tmp_path: Path, *options: object, is_original: bool = True) -> None:
     await pool.cluster.stop()
     arguments = tmp_path / "backup", tmp_path / "offline", "-o", tmp_path / "restored", *options
     await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
     pool.directory, pool.admin_directory = tmp_path / "restored", tmp_path / "restored/admin"
+    if is_original:  # As `reconcile --no-other-copies` does.
+        write_claim(pool.admin_directory, pool.credentials.identity.pool_id)
     await pool.start_nodes()
 
 
@@ -112,6 +115,19 @@ async def test_restore_accepts_no_log_of_a_key_whose_revocation_the_administrato
     assert stolen_key not in RootKeyFile(pool.root_key_path).record.chain.key_set.message.recovery_keys
 
 
+async def test_restore_accepts_no_log_of_a_key_whose_revocation_only_a_copy_lacks(pool, tmp_path):
+    (stolen_key,) = list_node_keys(await pool.run_json_command("keys"))
+    await pool.run_command("rotate-node-key")
+    shutil.copy(pool.root_key_path, tmp_path / "offline/admin")
+    original = pool.admin_directory
+    await restore_offline_copy(pool, tmp_path, is_original=False)
+    with pytest.raises(CoframeError, match="is a copy of the administrator's directory"):
+        await pool.run_command("reconcile")
+    pool.admin_directory = original
+    await pool.run_command("reconcile")
+    assert stolen_key not in (await fetch_key_status(pool.administrator)).chain.key_set.message.recovery_keys
+
+
 async def test_restored_node_is_certified_after_an_interrupted_rotation_of_the_api_authority(pool, tmp_path):
     authorities = load_authorities(tmp_path / "offline")
     authorities._replace(api=create_successor(authorities.api)).save(tmp_path / "offline")
@@ -164,6 +180,51 @@ async def test_key_set_that_a_member_sends_after_the_restore_replaces_no_data_ke
     async with PoolClient(late_credentials) as late_client:
         assert (await late_client.get_head()).message.number == 1
     assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_key_set_that_a_member_sends_during_a_rollback_replaces_no_data_key(pool, tmp_path):
+    late_credentials = await restore_without_rotations(pool, tmp_path, *["rotate-data-key"] * 2)
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    data_directory = pool.directory / "node-0/data"
+    shutil.copytree(data_directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.sock*"))
+    await pool.start_nodes()
+    await pool.open_site("a")
+    await pool.run_command("reconcile")
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "snapshot", data_directory)
+    await pool.start_nodes()
+    with pytest.raises(CoframeError, match="read-only"):
+        await pool.run_command("reconcile", "--wait-s", 1)  # The nodes adopt the administrator's log.
+    await send_refused_chain(pool, late_credentials)
+    await pool.open_site("a")
+    await pool.run_command("reconcile", "--root-key", tmp_path / "late/root-key.json")  # It has the refused chain.
+    assert (await pool.run_round(2))[0].revision == 2
+
+
+async def test_restarted_pool_ignores_the_key_set_of_a_trial_restore(pool):
+    await pool.run_round(1)
+    node_keys = list_node_keys(await pool.run_json_command("keys"))
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    sign_trial_key_sets(pool.root_key_path, 1)
+    await pool.start_nodes()
+    with pytest.raises(CoframeError, match="read-only"):
+        await pool.run_command("reconcile", "--wait-s", 1)
+    assert (await fetch_key_status(pool.administrator)).chain.key_set.message.list_known_keys() == set(node_keys)
+
+
+def test_merge_keeps_the_threshold_of_the_chain_with_more_regions():
+    root_keys = PrivateKeys.generate()
+    root, keys = build_first_root(root_keys), [PrivateKeys.generate().public_keys for _ in range(4)]
+    origin = PoolOrigin(hash_message(root.message), "b" * 64, ())
+    first = build_first_chain(origin, root, root_keys, KeySetChange({0: keys[0]}))
+    grown = build_next_chain(first, root_keys, KeySetChange({1: keys[1], 2: keys[2]}))
+    restored = build_next_chain(first, root_keys, KeySetChange({0: keys[3]}, is_recovering=True))
+    merged = merge_chains(restored, grown, root_keys).key_set.message
+    assert (merged.region_threshold, merged.get_node_keys(0)) == (2, keys[3])
 
 
 async def test_root_that_a_member_sends_after_the_restore_replaces_no_data_key(pool, tmp_path):

@@ -110,7 +110,8 @@ def test_quorums_intersect_and_need_no_more_sites_than_a_round():
     for site_count in range(1, 40):
         for quorum in range(1, site_count + 3):
             witnesses = choose_witnesses(map(str, range(site_count)), quorum)
-            assert witnesses.slack >= 0
+            assert witnesses.slack >= (site_count >= 4 and quorum >= 3)
+            assert witnesses.read_quorum < site_count or witnesses.write_quorum == 1
             assert 1 <= witnesses.write_quorum <= min(quorum, max(1, site_count - 1))
             assert witnesses.read_quorum <= site_count
     witnesses = choose_witnesses(map(str, range(400)), 200)

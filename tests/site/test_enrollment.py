@@ -9,12 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from coframe.client.credentials import load_credentials
+from coframe.client.credentials import NEXT_CREDENTIALS_FILE_NAME, load_credentials
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.signatures import SigningKey
 from coframe.site import enrollment
 from coframe.site.declaration import list_changes, load_settings, read_settings_versions
-from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME, rotate_key
+from coframe.site.enrollment import rotate_key
 from tests.support.blocking_pool import BlockingPool, start_pool
 from tests.support.commands import invoke_command
 from tests.support.definitions import create_definition

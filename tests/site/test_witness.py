@@ -6,12 +6,11 @@ import os
 
 import pytest
 
-from coframe.admin.administrator_log import create_witness
 from coframe.client import log_file
 from coframe.client.credentials import Credentials, save_credentials
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
-from coframe.client.witness import Durability, Witness, store_log
+from coframe.client.witness import Durability, Witness, create_witness, store_log
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Role

@@ -1,33 +1,18 @@
 """The administrator's copy of the pool log. It has each change that a command has reported, whatever the sites have."""
 
 import asyncio
-import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
-from coframe.client.witness import Witness
+from coframe.client.witness import create_witness
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 
 SYNC_TIMEOUT_S = 2.0  # The witness continues in the background, so this limits only the delay of the command.
 CONCURRENT_SYNC_TIMEOUT_S = 10.0  # For a command that is already running, and whose exit would end the witness.
-
-
-def create_witness(client: PoolClient, directory: Path) -> Witness:
-    """An administrator's acknowledgment makes no entry final, so one with read-only credentials need not store it.
-
-    Its promise counts all the same, so it must report the log that ``directory`` has.
-    """
-    file = LogFile(directory, Role.ADMINISTRATOR)
-    if os.access(directory, os.W_OK):
-        return Witness(client, file)
-    log = file.read_log()
-    witness = Witness(client)
-    witness.log = log
-    return witness
 
 
 @asynccontextmanager

@@ -15,6 +15,7 @@ from coframe.admin.root_key import create_root_key, found_trust_chain, get_root_
 from coframe.client.credentials import Credentials, load_credentials, lock_credentials, save_credentials
 from coframe.client.http_session import NETWORK_ERRORS, create_session, describe_network_error
 from coframe.client.log_file import LOG_FILE_NAMES
+from coframe.client.original_directory import write_claim
 from coframe.client.requests import ClientOptions
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.protocol.encoding import decode_message, encode_message
@@ -57,7 +58,9 @@ def create_chain(directory: Path, offers: Sequence[FoundingOffer]) -> TrustChain
         create_root_key(path)
     nonces = (identity.pool_id, secrets.token_hex(32), *(offer.nonce for offer in offers))
     node_keys = {offer.node_index: offer.keys for offer in offers}
-    return found_trust_chain(path, offers[0].genesis_hash, nonces, node_keys, identity.ca_certificate, administrator)
+    chain = found_trust_chain(path, offers[0].genesis_hash, nonces, node_keys, identity.ca_certificate, administrator)
+    write_claim(directory, chain.pool_id)
+    return chain
 
 
 def bind_credentials(credentials: Credentials, chain: TrustChain) -> Credentials:

@@ -13,6 +13,7 @@ import msgspec
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.log_file import LogFile
+from coframe.client.original_directory import require_original
 from coframe.client.transport import PoolClient
 from coframe.protocol.administration import ADOPTIONS_PATH, Adoption, ChangeProof, hash_members
 from coframe.protocol.encoding import encode_message, hash_message
@@ -138,9 +139,14 @@ class RootSession:
 
         Its command may have been interrupted, or have left too few regions to sign another head.
         """
-        directory = self._client.credentials.directory
+        directory, key_set = self._client.credentials.directory, self.chain.key_set.message
         entries = LogFile(directory, Role.ADMINISTRATOR).read_log().entries if directory else ()
-        return bool(entries) and entries[-1].key_version >= self.chain.key_set.message.data_key_version
+        if entries and entries[-1].key_version >= key_set.data_key_version:
+            return True
+        revoked_keys = {key for key, item in key_set.revoked_keys.items() if item.key_set_number == key_set.number}
+        if directory and not revoked_keys <= set(key_set.recovery_keys):  # A copy's log can precede the revocation.
+            require_original(directory, self._client.credentials.identity, is_storing=False)
+        return False
 
     async def merge_member_chains(self) -> None:
         """Continue each key set that a member holds, and that the root key's file lacked when it signed ``chain``."""
@@ -213,11 +219,14 @@ class RootSession:
 
 
 def _is_chain_of_other_nodes(chain: TrustChain, status: KeyStatus) -> bool:
-    """Return whether ``chain`` certifies a key that no node of a serving pool has, as that of a trial restore does.
+    """Return whether ``chain`` certifies a key that no node has, as that of a trial restore does.
 
-    A recovering pool's disks may be older than ``chain``.
+    If a recovering pool's disks are only older than ``chain``, the members send it. So it is needed only for a later
+    root, or before new keys are certified.
     """
-    if status.is_recovering or status.chain is None:
+    if status.chain is None:
+        return False
+    if status.is_recovering and (chain.root != status.chain.root or status.list_uncertified_nodes()):
         return False
     known_keys = {node.keys for node in status.chain.key_set.message.nodes} | {
         offer.keys for offer in status.pending_offers
@@ -239,6 +248,9 @@ async def open_root_session(client: PoolClient, root_key_path: Path) -> AsyncIte
         candidates = filter(None, (status.chain, client.trust_root.chain, stored))
         if (chain := max(candidates, key=lambda item: item.trust_version, default=None)) is None:
             raise CoframeError("the pool has no root key yet; run `coframe pool upgrade`")
+        own_chain = status.chain
+        if status.is_recovering and own_chain and own_chain.root == chain.root and is_competing_chain(own_chain, chain):
+            status, chain = msgspec.structs.replace(status, member_chains=(*status.member_chains, chain)), own_chain
         session = RootSession(client, file, status, chain)
         if chain != status.chain:
             await client.request("PUT", TRUST_PATH, object, chain)

@@ -19,6 +19,7 @@ from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, list_node_directo
 from coframe.admin.root_key import get_root_key_path
 from coframe.client.credentials import load_credentials
 from coframe.client.http_session import create_session
+from coframe.client.original_directory import CopiedDirectoryError
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
@@ -259,9 +260,13 @@ class LocalCluster:
         credentials = load_credentials(admin_directory).with_node_urls(
             tuple(map(self.settings.get_api_url, range(self.node_count)))
         )
-        with suppress(UnavailableError):
+        try:
             async with PoolClient(credentials, ClientOptions(retry_timeout_s=PROBE_TIMEOUT_S)) as client:
                 await update_node_certificates(client, root_key_path, min_node_count=self.node_count)
+        except CopiedDirectoryError:
+            return False  # As without the root key, `pool reconcile` says what is missing.
+        except UnavailableError:
+            pass
         return True
 
     def describe_failure(self, node_index: int, problem: str) -> CoframeError:

@@ -27,6 +27,7 @@ from coframe.admin.restored_blobs import BlobPlacement
 from coframe.admin.root_key import RootKeyFile, get_root_key_path, read_root_key
 from coframe.client.credentials import Credentials, confirm_root, load_credentials, save_credentials
 from coframe.client.log_file import LogFile
+from coframe.client.original_directory import is_original, write_claim
 from coframe.node.keys.key_files import save_trust_chain
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.node_set_hashes import mark_node_set_absent
@@ -126,8 +127,9 @@ def build_initial_records(
     administrator: Member,
     expired_round: int,
     enrollment: SignedRequest | UnsetType = UNSET,
+    has_original_log: bool = True,
 ) -> InitialRecords:
-    """``enrollment`` is the root's request to enroll ``administrator``."""
+    """``enrollment`` is the root's request to enroll ``administrator``. A copy's log does not answer for it."""
     manifest, report = backup.manifest, backup.read_last_report()
     # Readers see every delta, and without a log nothing shows which of them were revoked after the backup.
     known = (
@@ -154,7 +156,7 @@ def build_initial_records(
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
     administrator_count = sum(item.is_active_administrator for item in manifest.members)
-    recovery_records = build_restore_records(log, head.number, administrator_count == 1)
+    recovery_records = build_restore_records(log, head.number, administrator_count == 1 and has_original_log)
     if log is not None and manifest.log is not UNSET:
         snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
         recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)
@@ -225,6 +227,7 @@ def restore_pool(
         )
     all_settings = read_target_settings(pool_directory, node_count)
     stored_log = LogFile(admin_directory, Role.ADMINISTRATOR).read_log()
+    has_original_log = is_original(admin_directory, credentials.identity)
     credentials, administrator = _choose_administrator(backup.manifest.members, credentials)
     placement = BlobPlacement(backup, all_settings)
     expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
@@ -234,7 +237,7 @@ def restore_pool(
             "the pool's current root key has not signed the new administrator's key, so no round opens until "
             "`coframe pool adopt`; to avoid that, restore with --root-key"
         )
-    initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment)
+    initial_records = build_initial_records(backup, log, administrator, expired_round, enrollment, has_original_log)
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_current_authorities(pool_directory, trust_root.chain, root_key_path)
     authorities = authorities._replace(node=create_node_authority())
@@ -255,6 +258,7 @@ def restore_pool(
         confirm_root(restored, trust_root.chain, trust_root.chain.list_fingerprints()[-1])
     if root_key is not None and root_key_path is None:
         write_record(get_root_key_path(output_directory / ADMIN_DIRECTORY_NAME), root_key.record)
+    write_claim(output_directory / ADMIN_DIRECTORY_NAME, credentials.identity.pool_id, has_original_log)
     LogFile(output_directory / ADMIN_DIRECTORY_NAME, Role.ADMINISTRATOR).update_log(stored_log, lambda log: log)
     for directory, settings in zip(directories, all_settings, strict=True):
         if trust_root.chain is not None:  # Each node generates a new key, which `pool reconcile` certifies.

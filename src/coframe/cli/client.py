@@ -96,9 +96,12 @@ def run_with_client(
                     is_refused = isinstance(error, RefusalError) and error.reason == Reason.UNAUTHENTICATED
                     if not (is_refused or is_repeatable):
                         raise
+                    is_completed = False
                     with nullcontext() if is_refused else suppress(CoframeError):  # It must not hide another error.
-                        await complete_key_change(directory, options)  # It also waits for a rotation in progress.
-                    if (current := load_credentials(directory)).key.public_key == client.credentials.key.public_key:
+                        # It also waits for a rotation in progress.
+                        is_completed = await complete_key_change(directory, options)
+                    current = load_credentials(directory)
+                    if not is_completed and current.key.public_key == client.credentials.key.public_key:
                         raise
 
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)

@@ -7,11 +7,10 @@ import click
 
 from coframe.cli.client import run_with_options
 from coframe.cli.network import load_network_settings
-from coframe.client.credentials import CREDENTIALS_FILE_NAME, confirm_root, load_credentials
+from coframe.client.credentials import CREDENTIALS_FILE_NAME, NEXT_CREDENTIALS_FILE_NAME, confirm_root, load_credentials
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.trust import TrustChain
-from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME
 from coframe.site.notices import NoticeKind, save_notice
 
 

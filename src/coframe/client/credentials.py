@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -27,7 +27,10 @@ from coframe.storage.files import (
 )
 
 CREDENTIALS_FILE_NAME = MEMBER_MARKER_FILE_NAME
+NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
+PREVIOUS_KEYS_FILE_NAME = "credentials.previous.json"
 LOCK_FILE_NAME = ".coframe-credentials.lock"
+MAX_PREVIOUS_KEY_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -100,6 +103,33 @@ def load_credentials(directory: Path, file_name: str = CREDENTIALS_FILE_NAME) ->
     except OSError as error:
         raise CoframeError(f"cannot read credentials from {path}: {error.strerror}") from error
     return Credentials(stored.identity, stored.name, SigningKey(bytes.fromhex(stored.private_key)), directory)
+
+
+def list_previous_credentials(current: Credentials) -> list[Credentials]:
+    """Return those with the keys that rotations have replaced, newest first. A recovery can abandon a rotation."""
+    if current.directory is None:
+        return []
+    try:
+        seeds = read_message_file(current.directory / PREVIOUS_KEYS_FILE_NAME, tuple[Digest, ...])
+    except (CoframeError, OSError):
+        return []
+    return [dataclasses.replace(current, key=SigningKey(bytes.fromhex(seed))) for seed in seeds]
+
+
+def save_previous_key(directory: Path) -> None:
+    """Keep the current key, which a rotation is about to replace."""
+    current = load_credentials(directory)
+    seeds = dict.fromkeys(item.key.seed.hex() for item in (current, *list_previous_credentials(current)))
+    content = encode_message(list(seeds)[:MAX_PREVIOUS_KEY_COUNT])
+    write_file_atomically(directory / PREVIOUS_KEYS_FILE_NAME, content, PRIVATE_FILE_MODE)
+
+
+def list_credentials(directory: Path) -> list[Credentials]:
+    """Return the current credentials, and then those with each other key that the pool may have for this member."""
+    current, following = load_credentials(directory), []
+    with suppress(CoframeError):
+        following = [dataclasses.replace(current, key=load_credentials(directory, NEXT_CREDENTIALS_FILE_NAME).key)]
+    return [current, *following, *list_previous_credentials(current)]
 
 
 def confirm_root(

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from coframe.client.credentials import Credentials
 from coframe.client.log_file import LOG_FILE_NAMES, LogFile
+from coframe.client.original_directory import resolve_original
 from coframe.client.transport import PoolClient
 from coframe.concurrency.retries import RetryPolicy, retry_operation
 from coframe.concurrency.tasks import Notifier
@@ -67,7 +69,8 @@ class Witness:
     def __init__(self, client: PoolClient, file: LogFile | None = None, supply_data: Supplier | None = None) -> None:
         self.log = WitnessLog() if file is None else file.read_log()  # Only ever what is durable.
         self.on_conflict: Callable[[LogConflictError, LogSegment], None] | None = None  # Gets each refused segment.
-        self.load_credentials: Callable[[], Credentials] | None = None  # A rotation may have replaced the client's.
+        self.list_credentials: Callable[[], list[Credentials]] = list  # As ``credentials.list_credentials``.
+        self.may_vouch: Callable[[], bool] = lambda: True  # Otherwise a report is no acknowledgment and no promise.
         self.changes = Notifier()
         self.supply_lock = asyncio.Lock()  # Held while headers or weights are uploaded.
         self.is_recovering = False  # As of the newest reply.
@@ -78,6 +81,7 @@ class Witness:
         )
         self._pool = PoolClient(client.credentials, options)
         self._supplied: tuple[Epoch, RecoveryNeeds] | None = None
+        self._refused_keys: set[str] = set()
         self._store_lock = asyncio.Lock()
         self._task: asyncio.Task[None] | None = None
 
@@ -136,9 +140,10 @@ class Witness:
             try:
                 has_changed = await self._exchange_report(MAX_WAIT_MS)
             except RefusalError as error:
-                if error.reason != Reason.UNAUTHENTICATED or not await self._adopt_rotated_key():
+                if error.reason != Reason.UNAUTHENTICATED or not await self._adopt_other_key():
                     raise
                 return
+            self._refused_keys.clear()
             if not has_changed:
                 await asyncio.sleep(started_at + MIN_POLL_INTERVAL_S - time.monotonic())
 
@@ -155,16 +160,23 @@ class Witness:
         while True:  # No error ends it: the pool can wait for this witness while the site trains on.
             await retry_operation(poll_through_outage, ERROR_RETRY_POLICY, Exception, leave_node)
 
-    async def _adopt_rotated_key(self) -> bool:
-        """The site itself notices a rotation only with its next request, which may wait for this witness."""
-        credentials = self._pool.credentials
+    async def _adopt_other_key(self) -> bool:
+        """Continue with another key of the member. Return whether to try it at once, since it has yet to be refused.
+
+        The site itself repairs its key only with its next request, which may wait for this witness.
+        """
+        previous, candidates = self._pool, []
         with suppress(CoframeError, OSError):
-            credentials = self.load_credentials() if self.load_credentials else credentials
-        if (previous := self._pool).credentials.key.public_key == credentials.key.public_key:
-            return False
-        self._pool = PoolClient(credentials, previous.connection.options)
-        await previous.close()
-        return True
+            candidates = self.list_credentials()
+        self._refused_keys.add(previous.credentials.key.public_key)
+        untried = [item for item in candidates if item.key.public_key not in self._refused_keys]
+        if not untried:
+            self._refused_keys.clear()
+        credentials = next(iter(untried or candidates), previous.credentials)
+        if credentials.key.public_key != previous.credentials.key.public_key:
+            self._pool = PoolClient(credentials, previous.connection.options)
+            await previous.close()
+        return bool(untried)
 
     async def _exchange_report(self, wait_ms: int) -> bool:
         """Send one report and act on the reply. Return whether the next report will differ."""
@@ -185,6 +197,8 @@ class Witness:
 
     async def _send_report(self, wait_ms: int) -> LogUpdate:
         report = self.log.build_report()
+        if not self.may_vouch():
+            report = replace(report, is_abstaining=True)
         if self._supplied is not None and report.promise and report.promise.message.epoch == self._supplied[0]:
             report = replace(report, supplied=self._supplied[1])
         target = f"{LOG_SYNC_PATH}?wait_ms={wait_ms}"
@@ -231,11 +245,28 @@ class Witness:
         self.changes.notify()
 
 
+def create_witness(client: PoolClient, directory: Path) -> Witness:
+    """Return an administrator's witness. That of a copy, or of a read-only directory, still offers a later log."""
+    has_claim = resolve_original(directory, client.credentials.identity)
+    file = LogFile(directory, Role.ADMINISTRATOR)
+    if os.access(directory, os.W_OK):
+        witness = Witness(client, file)
+        witness.may_vouch = lambda: has_claim
+        return witness
+    stored = file.read_log()
+    witness = Witness(client)
+    witness.log, witness.may_vouch = stored, lambda: has_claim and witness.log.entries == stored.entries
+    return witness
+
+
 async def store_log(client: PoolClient, directory: Path, role: Role, finality_timeout_s: float = 0.0) -> Durability:
     """Durably store the entries of every change that ``client`` has made, so that it can give them to a recovery."""
     if role not in LOG_FILE_NAMES:  # An auditor keeps no log.
         return Durability.NODES
-    witness = Witness(client, LogFile(directory, role))
+    file = LogFile(directory, role)
+    if role is Role.ADMINISTRATOR and not os.access(directory, os.W_OK):
+        raise PermissionError(f"{file.path} is read-only")
+    witness = create_witness(client, directory) if role is Role.ADMINISTRATOR else Witness(client, file)
     try:
         return await witness.wait_for_finality(finality_timeout_s)
     except RefusalError as error:

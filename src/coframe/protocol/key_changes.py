@@ -225,13 +225,17 @@ def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) 
         anchor_hashes=(*(item for item in own.anchor_hashes or () if item not in anchors), *anchors) or UNSET,
         recovery_keys=tuple(dict.fromkeys([*other.recovery_keys, *earlier_keys])),
     )
+    regions, node_count = {index: node.region for index, node in enumerate(own.nodes)}, len(own.nodes)
+    if len(set(regions.values())) < other.region_threshold:  # Only `reconcile --allow-one-region` may lower it.
+        regions |= {index: node.region for index, node in enumerate(other.nodes)}
+        node_count = len(regions)
     change = KeySetChange(
         {
             index: None if node.keys and node.keys.signing_key in other.revoked_keys else node.keys
             for index, node in enumerate(own.nodes)
         },
-        {index: node.region for index, node in enumerate(own.nodes)},
-        node_count=len(own.nodes),
+        regions,
+        node_count=node_count,
         is_recovering=True,
         min_number=own.number + 1,
     )

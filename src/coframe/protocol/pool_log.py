@@ -109,7 +109,7 @@ class WitnessReport(Message, frozen=True):
 
     promise: Signed[EpochClaim] | None
     head: Signed[LogHead] | None
-    is_abstaining: bool = False  # The witness has lost a log, so its promise must not count.
+    is_abstaining: bool = False  # The witness has lost a log, or is a copy, so its report must not count.
     supplied: RecoveryNeeds | None = None  # The witness has sent what it holds of these, in the promised epoch.
 
 

@@ -16,6 +16,7 @@ from coframe.protocol.encoding import Count, Message
 from coframe.protocol.members import MemberName
 
 ENROLLMENT_SEPARATOR = "\x1f"  # No member's name has it.
+MIN_WRITE_QUORUM_WITH_SLACK = 3  # Below it, a slack needs R = n, so the faulty witness could block every recovery.
 
 
 def format_witness_id(name: str, enrollment: int) -> str:
@@ -85,7 +86,7 @@ def choose_witnesses(
     """Return the witness set of a roster whose rounds need ``quorum`` of the sites' ``organizations``.
 
     W is at most ``quorum``, so the sites of a published round can make it final. It is below the number of
-    organizations, so one that is gone can be removed. Neither W nor R exceeds two thirds unless W + R requires it.
+    organizations, so one that is gone can be removed. Neither W nor R exceeds two thirds unless the slack requires it.
     """
     names = tuple(sorted(site_names))
     if not names:
@@ -95,6 +96,8 @@ def choose_witnesses(
     two_thirds = -(-2 * len(numbers) // 3)
     write_quorum = min(quorum, two_thirds, max(1, len(numbers) - 1))
     read_quorum = max(len(numbers) - write_quorum + 1, two_thirds)
+    if write_quorum >= MIN_WRITE_QUORUM_WITH_SLACK:
+        read_quorum = max(read_quorum, len(numbers) - write_quorum + 2)
     counts = tuple((enrollments or {}).get(name, 0) for name in names)
     return WitnessSet(
         names,

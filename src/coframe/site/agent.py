@@ -252,7 +252,8 @@ class SiteAgent:
             except RefusalError as error:
                 if error.reason == Reason.UNAUTHENTICATED:
                     with suppress(RefusalError, OSError):
-                        await complete_key_change(self._directory, replace(client_options, retry_timeout_s=10))
+                        if await complete_key_change(self._directory, replace(client_options, retry_timeout_s=10)):
+                            return
                     if load_credentials(self._directory).key.public_key != credentials.key.public_key:
                         return
                     notice = (

@@ -1,6 +1,6 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
@@ -9,12 +9,17 @@ from msgspec.structs import replace
 
 from coframe.client.credentials import (
     CREDENTIALS_FILE_NAME,
+    NEXT_CREDENTIALS_FILE_NAME,
+    PREVIOUS_KEYS_FILE_NAME,
     Credentials,
+    list_previous_credentials,
     load_credentials,
     lock_credentials,
     save_credentials,
+    save_previous_key,
 )
 from coframe.client.log_file import LOG_FILE_NAMES, LogFile
+from coframe.client.original_directory import write_claim
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.client.witness import store_log
 from coframe.protocol.api import KeyRotation
@@ -27,7 +32,6 @@ from coframe.site.state import read_state
 from coframe.storage.async_locks import wait_for_file_lock
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
-NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
 KEY_CHANGE_LOCK_FILE_NAME = ".coframe-key-change.lock"
 
 
@@ -71,6 +75,8 @@ async def join_pool(
                 member = await client.join_pool(invitation.token, bool(invitation.is_key_seed), log)
                 if check_pool is not None:
                     await check_pool(client)
+                if member.role is Role.ADMINISTRATOR:  # A new key has acknowledged nothing in another directory.
+                    write_claim(directory, credentials.identity.pool_id, replaces_claim=credentials is not current)
                 await store_log(client, directory, member.role)
             return member
 
@@ -85,6 +91,7 @@ async def join_pool(
             if not has_earlier_key:  # The pool can still receive the request of an interrupted rotation.
                 (directory / NEXT_CREDENTIALS_FILE_NAME).unlink()
             return member
+        (directory / PREVIOUS_KEYS_FILE_NAME).unlink(missing_ok=True)  # They are of another enrollment.
         _activate_next_credentials(directory)
     return await rotate_key(directory, options) if has_earlier_key else member
 
@@ -98,21 +105,45 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
     async with _lock_key_change(directory):
         current, has_earlier_key = load_credentials(directory), (directory / NEXT_CREDENTIALS_FILE_NAME).exists()
         following = _prepare_next_credentials(directory, current.identity, current.name)
-        rotation = KeyRotation(current.identity.pool_id, current.name, following.key.public_key)
-        try:
-            async with PoolClient(current, options) as client:
-                await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
-        except RefusalError as error:
-            # The current key is refused if an earlier attempt has already replaced it.
-            if error.reason != Reason.UNAUTHENTICATED:
-                raise
-            has_earlier_key = False
+        save_previous_key(directory)
+        # Every key is refused if an earlier attempt has already replaced the current one.
+        has_earlier_key &= await _request_rotation([current, *list_previous_credentials(current)], following, options)
         member = await _activate_accepted_key(directory, following, options)
     return await rotate_key(directory, options) if has_earlier_key else member
 
 
+async def _request_rotation(
+    candidates: Sequence[Credentials], following: Credentials, options: ClientOptions | None
+) -> bool:
+    """Replace whichever key of ``candidates`` the pool has by that of ``following``. Return False if it has none."""
+    rotation = KeyRotation(following.identity.pool_id, following.name, following.key.public_key)
+    for credentials in {item.key.public_key: item for item in candidates}.values():
+        try:
+            async with PoolClient(credentials, options) as client:
+                await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
+            return True
+        except RefusalError as error:
+            if error.reason != Reason.UNAUTHENTICATED:
+                raise
+    return False
+
+
 async def complete_key_change(directory: Path, options: ClientOptions | None = None) -> bool:
-    """Activate the key of an interrupted join or rotation, if the pool has it. Return whether it did."""
+    """Call it once the pool has refused the key. Return whether the pool now has the key in ``directory``.
+
+    It activates the key of an interrupted join or rotation, or repeats a rotation that a recovery has abandoned.
+    """
+    if await _complete_interrupted_change(directory, options):
+        return True
+    if not (directory / PREVIOUS_KEYS_FILE_NAME).exists():
+        return False
+    async with _lock_key_change(directory):
+        current = load_credentials(directory)
+        previous = [item for item in list_previous_credentials(current) if item.key.seed != current.key.seed]
+        return await _request_rotation(previous, current, options)
+
+
+async def _complete_interrupted_change(directory: Path, options: ClientOptions | None) -> bool:
     if not (directory / NEXT_CREDENTIALS_FILE_NAME).exists():
         return False
     async with _lock_key_change(directory):

@@ -14,7 +14,7 @@ import structlog
 from msgspec import UNSET
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.client.credentials import Credentials, load_credentials, save_node_urls
+from coframe.client.credentials import Credentials, list_credentials, save_node_urls
 from coframe.client.log_file import LogFile
 from coframe.client.transport import PoolClient
 from coframe.client.warm_connections import keep_connections_warm
@@ -87,7 +87,7 @@ class PoolFollower:
         log_file = LogFile(directory, Role.SITE, self.store.state.has_had_log)
         self.witness = Witness(self.pool, log_file, partial(supply_recovery_data, self.store))
         self.witness.on_conflict = self._save_log_conflict
-        self.witness.load_credentials = partial(load_credentials, directory)
+        self.witness.list_credentials = partial(list_credentials, directory)
         self.chain = ChainFollower(self.pool, self.store, self.witness)
         self.weights = WeightsFile(self.store.work_directory)
         self.kept_rounds = KeptRounds(self.store.work_directory)

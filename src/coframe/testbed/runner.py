@@ -14,10 +14,11 @@ from typing import Any, TypeVar
 import structlog
 from msgspec import UNSET
 
-from coframe.admin.administrator_log import create_witness
 from coframe.admin.founding import ensure_pool_founded
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
+from coframe.client.original_directory import require_original
 from coframe.client.transport import ClientOptions, PoolClient
+from coframe.client.witness import create_witness
 from coframe.model.layout import get_parameter_count
 from coframe.node.settings import LOOPBACK_HOST
 from coframe.protocol.errors import CoframeError
@@ -102,6 +103,7 @@ async def open_simulation(
                 pool = await stack.enter_async_context(pool_context)
                 credentials_directory = pool.directory / ADMIN_DIRECTORY_NAME
             credentials = await ensure_pool_founded(credentials_directory, ClientOptions(START_TIMEOUT_S))
+            require_original(credentials_directory, credentials.identity, is_storing=True)  # It enrolls the sites.
             history_file = stack.enter_context((directory / HISTORY_FILE_NAME).open("wb"))
             tasks = asyncio.TaskGroup()
             simulation = Simulation(workload, credentials, pool, history_file, report_progress, tasks)

@@ -157,9 +157,7 @@ class RecoverySchedule:
         for site in late_sites:
             site.start()
         self._start_command(self._wait_for_service)
-        # A reissue during a rotation leaves the previous daemon without its enrollment's last key, so it is gone too.
-        has_lost_key = any(task.done() and not task.result() for task in self._rotations.values())
-        if (gone_sites or has_lost_key) and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
+        if gone_sites and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
             rolls_back = self._scenario.rolls_back_discontinuities
             await self._start_command(partial(self._force_discontinuity, has_no_other_disks=not rolls_back))
             await asyncio.sleep(ABSENCE_S * self._world.random.random())
@@ -184,9 +182,6 @@ class RecoverySchedule:
         for site in self._sites:
             site.start()
         self._start_command(self._wait_for_service)
-        # The discontinuity may have abandoned a rotation. No daemon then has the key for which this recovery waits.
-        if self._rotations and not await poll_until(lambda: self._checker.state.is_serving, ABSENCE_S):
-            await self._start_command(partial(self._force_discontinuity, has_no_other_disks=True))
 
     async def _run_final_round(self) -> None:
         for site in self._sites:
@@ -314,15 +309,15 @@ class RecoverySchedule:
         await poll_until(lambda: all(task.done() for task in self._rotations.values()), ABSENCE_S)
         stored = {member.name: member.public_key for member in await client.list_members()}
         keys = {site: get_key(site.key_name).public_key for site in self._sites}
+        # A site whose rotation was abandoned repeats it, and a revoked one does so once it is reinstated.
+        keys |= {
+            site: stored[site.name]
+            for site in self._sites
+            if stored.get(site.name) in (get_key(name).public_key for name in site.previous_key_names)
+        }
         sites = {site.name: site for site, key in keys.items() if stored.get(site.name, key) == key}
-        if lost_names := {site.name for site in self._sites} - sites.keys():
-            # A recovery has abandoned their rotations. Their daemons can never store the reissue.
-            self._checker.require(self._rotations, "loss", f"the pool has none of the keys of {sorted(lost_names)}")
-            for name in sorted(lost_names):
-                sites[name] = site = await self._enroll(client, name)
-                keys[site] = get_key(site.key_name).public_key
-                site.start()
-            await self._sign_discontinuity(client)
+        lost_names = sorted({site.name for site in self._sites} - sites.keys())
+        self._checker.require(not lost_names, "loss", f"the pool has none of the keys of {lost_names}")
         await client.put_members(
             [Member(name, public_key=keys[site], reinstated_round=reinstated_round) for name, site in sites.items()]
         )

@@ -5,6 +5,7 @@ import traceback
 from contextlib import suppress
 from dataclasses import dataclass
 
+from coframe.client.credentials import Credentials
 from coframe.client.requests import Request
 from coframe.client.transport import PoolClient
 from coframe.client.witness import Witness
@@ -41,6 +42,8 @@ class RestartableSite:
     def __init__(self, pool: SimulatedPool, checker: RecoveryChecker, name: str, key_name: str = "") -> None:
         self.name = name
         self.key_name = key_name or name  # For ``get_key``.
+        self.previous_key_names: list[str] = []
+        self._next_key_name: str | None = None
         self.log_file = SimulatedLogFile()
         self.record: RoundRecord | None = None  # The newest.
         self.pending: PendingRound | None = None
@@ -64,17 +67,28 @@ class RestartableSite:
         if self.pending is not None:
             self.pending.is_excused = True
 
-    async def rotate_key(self, key_name: str) -> bool:
-        """As ``coframe site rotate-key`` does, store the log before the previous key is deleted. False if refused."""
-        key, following = get_key(key_name), create_client(self._pool, self.name, key_name)
+    async def _request_rotation(self, key_names: list[str], key_name: str) -> None:
+        key = get_key(key_name)
         rotation = key.sign_message(KeyRotation(self._pool.identity.pool_id, self.name, key.public_key))
-        with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
-            await create_client(self._pool, self.name, self.key_name).request("POST", MEMBER_KEY_PATH, object, rotation)
+        for name in key_names:
+            with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
+                await create_client(self._pool, self.name, name).request("POST", MEMBER_KEY_PATH, object, rotation)
+                return
+
+    def _list_credentials(self) -> list[Credentials]:
+        names = self.key_name, *filter(None, [self._next_key_name]), *self.previous_key_names
+        return [create_client(self._pool, self.name, name).credentials for name in names]
+
+    async def rotate_key(self, key_name: str) -> bool:
+        """As ``coframe site rotate-key`` does, store the log before the new key is activated. False if refused."""
+        self._next_key_name, following = key_name, create_client(self._pool, self.name, key_name)
+        await self._request_rotation([self.key_name], key_name)
         with suppress(RefusalError):
             await following.get_member()
             async with Witness(following, self.log_file) as witness:
                 await witness.synchronize_log()
-            self.key_name = key_name
+            self.previous_key_names.insert(0, self.key_name)
+            self.key_name, self._next_key_name = key_name, None
             if self._process is not None:
                 self.stop()
                 self.start()
@@ -85,6 +99,7 @@ class RestartableSite:
         try:
             async with Witness(client, self.log_file, self._supply_data) as witness:
                 witness.on_conflict = lambda error, _: self._checker.require(False, "fork", f"{self.name}: {error}")
+                witness.list_credentials = self._list_credentials
                 while True:
                     epoch = witness.get_epoch()
                     self._apply_discontinuities(witness)
@@ -122,6 +137,7 @@ class RestartableSite:
                 self._checker.require(error.reason is Reason.UNAUTHENTICATED, "refusal", f"{self.name}: {error}")
                 if self.pending is not None:
                     self.pending.is_excused = True
+                await self._request_rotation(self.previous_key_names, self.key_name)  # As ``complete_key_change``.
                 await asyncio.sleep(REFUSED_DELAY_S)
 
     async def _run_round(self, client: PoolClient, record: RoundRecord) -> None:

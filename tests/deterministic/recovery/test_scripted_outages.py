@@ -426,17 +426,31 @@ class Script(RecoverySchedule):
         await self.publish_revisions()
         assert "stored the sites' enrollment" in describe_recovery(status)
 
-    async def store_an_enrollment_later(self, is_second_copy: bool) -> None:
+    async def roll_back_before_an_unstored_administrator(self) -> None:
+        async def enroll_site() -> None:
+            async with Witness(client := create_client(self._pool, second.name)):
+                (await self._enroll(client)).start()
+                await asyncio.sleep(20)
+
         await self._start_command(PoolClient.get_member)
-        snapshot, copied_log = take_snapshot(self._pool), self._administrator_log.log
+        snapshot = take_snapshot(self._pool)
+        second = Member("second", Role.ADMINISTRATOR, get_key("second").public_key)
+        await self._reader.start_task(create_client(self._pool, "admin").put_members([second]))
+        await self._reader.start_task(enroll_site())
+        self._sites[2].stop()
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        self._start_command(self._wait_for_service)
+        await self.publish_revisions()
+
+    async def store_an_enrollment_later(self) -> None:
+        await self._start_command(PoolClient.get_member)
+        snapshot = take_snapshot(self._pool)
         (await self._reader.start_task(self._enroll(create_client(self._pool, "admin")))).start()
         await asyncio.sleep(10)
         await self._start_command(PoolClient.get_member)
         await self.publish_revisions((2,))
         self._sites[2].stop()
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
-        if is_second_copy:
-            self._administrator_log.log = copied_log
         await self._require_wait_for("site2", present_indices=(0, 1))
 
     async def replace_departed_sites(self, has_root_key: bool) -> None:
@@ -572,6 +586,22 @@ class Script(RecoverySchedule):
         self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
         await self.publish_revisions()
 
+    async def roll_back_one_of_six_sites_with_the_nodes(self) -> None:
+        await self.publish_revisions(tuple(range(6)))
+        snapshot, site = take_snapshot(self._pool), self._sites[0]
+        log, revision_count = site.log_file.log, len(site.revisions)
+        for other in self._sites[3:]:
+            other.stop()
+        await self.publish_revisions((0, 1, 2))
+        for other in self._sites:
+            other.stop()
+        site.log_file.log, site.revisions, site.record, site.pending = log, site.revisions[:revision_count], None, None
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        for other in (site, *self._sites[3:]):
+            other.start()
+        await asyncio.sleep(5)
+        await self.publish_revisions((0, 1, 3, 4, 5))
+
     async def resume_from_a_memory_snapshot(self) -> None:
         await self.publish_revisions()
         snapshot = take_snapshot(self._pool)
@@ -584,6 +614,25 @@ class Script(RecoverySchedule):
         reading = self._reader.start_task(create_client(self._pool, "admin").get_head())
         if await poll_until(reading.done, 1) and reading.result().message.number < self._checker.final_revision_number:
             raise BackwardReadError
+
+    async def resume_with_corrected_clocks(self, clock_delays_s: tuple[float | None, ...]) -> None:
+        """The workers keep their memory. Each clock jumps after its delay, and with None the node was not suspended."""
+        await self.publish_revisions()
+        await self._pause_rounds()
+        self._sites[1].stop()  # It may hold later revisions of the run that went on after the snapshot.
+        for delay_s, host in zip(clock_delays_s, self._world.nodes, strict=True):
+            if delay_s is not None:
+                if delay_s:
+                    await asyncio.sleep(delay_s)
+                host.clock_offset_s += 600
+        client, epoch = create_client(self._pool, "admin"), self._checker.state.mode.epoch
+        client.connection.select_node(max(index for index, item in enumerate(clock_delays_s) if item is not None))
+        reading = self._reader.start_task(client.get_head())
+        is_majority = len(clock_delays_s) - clock_delays_s.count(None) >= self._world.majority
+        assert await poll_until(reading.done, 10) != is_majority
+        assert self._checker.state.mode.epoch.number == epoch.number + is_majority
+        self._sites[1].start()
+        await self.wait_until(reading.done)
 
     async def restart_beside_an_absent_site(self) -> None:
         await self.publish_revisions()
@@ -627,10 +676,12 @@ class Script(RecoverySchedule):
                 raise SecondDrawError
 
 
-def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 1, quorum: int = 1) -> None:
+def run_script(
+    steps: Callable[[Script], Awaitable[None]], node_count: int = 1, quorum: int = 1, site_count: int = 0
+) -> None:
     policy = RoundPolicy(quorum, interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000)
     scenario = RecoveryScenario(
-        RECOVERY_PROFILE, node_count, 1, FORMAT_VERSION, policy, (Behavior.HONEST,) * (quorum + 1), ()
+        RECOVERY_PROFILE, node_count, 1, FORMAT_VERSION, policy, (Behavior.HONEST,) * (site_count or quorum + 1), ()
     )
     run = run_scenario(World(0, node_count), scenario, lambda *items: Script(*items).run_steps(steps))
     if run.violation is not None:
@@ -732,12 +783,11 @@ def test_join_attempt_with_an_earlier_log_answers_for_a_reissued_site():
 
 
 def test_site_is_awaited_once_a_later_command_has_stored_its_enrollment():
-    run_script(partial(Script.store_an_enrollment_later, is_second_copy=False))
+    run_script(Script.store_an_enrollment_later)
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="enrollment-missing-from-log: an outdated directory answers")
-def test_outdated_copy_of_the_administrators_directory_starts_no_second_chain():
-    run_script(partial(Script.store_an_enrollment_later, is_second_copy=True))
+def test_administrator_whom_no_earlier_one_has_stored_starts_no_second_chain():
+    run_script(Script.roll_back_before_an_unstored_administrator)
 
 
 def test_enrollment_that_no_administrator_has_stored_starts_no_second_chain():
@@ -778,12 +828,21 @@ def test_restart_needs_an_administrator_only_after_an_hour(outage_s):
     run_script(partial(Script.restart_after_an_outage, outage_s=outage_s))
 
 
-@pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: one rolled-back site suffices")
+def test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain_at_a_quorum_of_three():
+    run_script(Script.roll_back_one_of_six_sites_with_the_nodes, quorum=3, site_count=6)
+
+
+@pytest.mark.xfail(strict=True, raises=ForkError, reason="small-pools-have-no-slack: it was the only holder")
 def test_site_that_is_rolled_back_with_the_nodes_starts_no_second_chain():
     run_script(Script.roll_back_a_site_with_the_nodes)
 
 
-@pytest.mark.xfail(strict=True, raises=BackwardReadError, reason="memory-snapshots-skip-recovery: the head is old")
+@pytest.mark.parametrize("delays_s", [(0,), (0, 0, 0), (0, None, 0), (0, 30, None), (None, 0, None)], ids=str)
+def test_majority_whose_clocks_show_a_suspension_serves_no_head_before_a_recovery(delays_s):
+    run_script(partial(Script.resume_with_corrected_clocks, clock_delays_s=delays_s), len(delays_s))
+
+
+@pytest.mark.xfail(strict=True, raises=BackwardReadError, reason="memory-snapshots-skip-recovery: no clock shows it")
 def test_nodes_from_memory_snapshots_serve_no_old_head():
     run_script(Script.resume_from_a_memory_snapshot)
 
@@ -793,7 +852,6 @@ def test_restart_with_current_disks_needs_only_the_quorum_of_a_round():
     run_script(Script.restart_beside_an_absent_site)
 
 
-@pytest.mark.xfail(strict=True, raises=StallError, reason="abandoned-rotation-locks-site-out: it has only the new key")
 def test_site_takes_part_after_a_recovery_has_abandoned_its_key_rotation():
     run_script(Script.abandon_a_key_rotation, quorum=2)
 
@@ -803,7 +861,7 @@ def test_rollback_gives_a_forger_no_second_challenge():
     run_script(Script.commit_twice_across_a_rollback)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="adoption-after-two-restores: their loss looks forged")
+@pytest.mark.slow
 def test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them():
     """The first restore lacks the best revision's weights and chooses an earlier one. The second has them again."""
     assert all(run_schedule(seed).violation is None for seed in list_variants(500207020, 40))

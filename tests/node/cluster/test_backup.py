@@ -15,6 +15,7 @@ from coframe.admin.node_changes import add_nodes
 from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.reconciliation import fetch_recovery_status
 from coframe.admin.restored_pool import restore_pool
+from coframe.client.original_directory import write_claim
 from coframe.client.transport import ClientOptions, PoolClient
 from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.recovery.start import begin_recovery
@@ -168,6 +169,7 @@ async def test_restored_nodes_hold_no_more_than_the_lost_ones(pool, tmp_path):
 def copy_pool_directory(pool, path, **options):
     shutil.copytree(pool.directory, path, ignore=shutil.ignore_patterns("data"))
     save_settings(path / "node-0", replace(read_settings_file(path / "node-0"), storage=StorageOptions(**options)))
+    write_claim(path / "admin", pool.credentials.identity.pool_id)  # As `reconcile --no-other-copies` does.
     return path
 
 

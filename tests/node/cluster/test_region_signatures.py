@@ -274,7 +274,7 @@ async def test_backup_from_before_a_growth_is_restored_with_either_node_count(po
             command = "reconcile", "-c", restored_path / "admin", "--root-key", root_key_path
             if node_count == 1:
                 with pytest.raises(CoframeError, match="--allow-one-region"):
-                    await run_command(*command)
+                    await run_command(*command, "--no-other-copies")
                 command += ("--allow-one-region",)
             await run_command(*command)
             assert (await pool.run_round(3))[0].revision == 3

@@ -13,9 +13,10 @@ from coframe.admin.key_changes import fetch_key_status, open_root_session
 from coframe.admin.node_certificates import update_node_certificates
 from coframe.admin.reconciliation import declare_discontinuity, fetch_recovery_status
 from coframe.admin.root_key import get_root_key_path
-from coframe.cli.client import run_with_log
+from coframe.cli.client import run_with_client, run_with_log
 from coframe.cli.output import print_json
 from coframe.client.credentials import load_credentials
+from coframe.client.original_directory import require_original, write_claim
 from coframe.client.transport import PoolClient
 from coframe.client.witness import store_log
 from coframe.node.node_directory import NodeDirectory, get_node_directory
@@ -40,12 +41,16 @@ def reconcile_pool(
     root_key_path: Path | None = None,
     allows_one_region: bool = False,
     has_no_other_disks: bool = False,
+    has_no_other_copies: bool = False,
 ) -> None:
     """``keep_members`` has no effect: the pool log has every revocation."""
     root_key_path = root_key_path or get_root_key_path(credentials)
     certify_nodes = partial(
         update_node_certificates, root_key_path=root_key_path, min_node_count=1 if allows_one_region else None
     )
+
+    async def claim_directory(client: PoolClient) -> None:
+        write_claim(credentials, client.credentials.identity.pool_id)
 
     async def wait_for_sites(client: PoolClient) -> RecoveryStatus:
         deadline, notice_at = time.monotonic() + wait_s, time.monotonic() + NOTICE_INTERVAL_S
@@ -59,6 +64,8 @@ def reconcile_pool(
             await _send_newest_chain(client, root_key_path)
         while (status := await fetch_recovery_status(client)).state != "serving":
             await certify_nodes(client)  # Restored nodes cannot read the log before that.
+            if status.needs_administrator:
+                require_original(credentials, client.credentials.identity, is_storing=status.state != "recovering")
             # Without a missing site, the nodes are at work. Ending thousands of lost rounds can take minutes.
             is_waiting = status.missing_site_count or status.is_storage_full
             if status.has_fork or (is_waiting and time.monotonic() >= deadline):
@@ -73,6 +80,7 @@ def reconcile_pool(
         if (status := await wait_for_sites(client)).state != "serving":
             if not abandons_sites or status.is_storage_full:
                 raise CoframeError(describe_recovery(status) or "")
+            require_original(credentials, client.credentials.identity, is_storing=True)
             root_signer = await _load_root_signer(client, credentials, root_key_path)
             kept = await declare_discontinuity(client, root_signer, has_no_other_disks)
             click.echo(
@@ -91,6 +99,8 @@ def reconcile_pool(
         is_paused = last_round is not None and last_round <= status.round_number
         return status, [member.name for member in await client.list_members() if member.is_revoked], is_paused
 
+    if has_no_other_copies:  # A command's witness reads the claim only at its start.
+        run_with_client(credentials, claim_directory)
     status, revoked_names, is_paused = run_with_log(credentials, resume_pool)
     if as_json:
         print_json(status)

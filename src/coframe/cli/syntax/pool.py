@@ -187,6 +187,11 @@ _SETUP_COMMANDS = (
             help="Abandon the sites before 65 minutes of their silence: no other disk of the nodes starts until then.",
         ),
         Option(
+            ["--no-other-copies", "has_no_other_copies"],
+            is_flag=True,
+            help="Make this copy of the credentials the original: it has the newest log, and no other is used again.",
+        ),
+        Option(
             ["--allow-one-region", "allows_one_region"],
             is_flag=True,
             help="Let one region sign alone, if the pool was restored without the nodes of the other regions.",

@@ -154,6 +154,7 @@ def create_application(
                 context.runtime.keys.require_certified_key()
                 if not route.admits_revoked:  # Only an administrator has to act before the nodes can read the log.
                     states -= {PoolState.ADOPTING}
+            await context.suspensions.require_continuity()
             await require_pool_state(context.ledger.log, states)
             try:
                 reply = await route.handler(replace(call, check_caller=authenticate_caller), member)

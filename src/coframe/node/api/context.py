@@ -21,6 +21,7 @@ from coframe.node.rate_limits import (
     create_error_report_buckets,
 )
 from coframe.node.recovery.replies import ReplyRecorder
+from coframe.node.recovery.suspensions import SuspensionMonitor
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.ledger import Ledger
@@ -75,6 +76,10 @@ class ApiContext:
     @cached_property
     def replies(self) -> ReplyRecorder:
         return ReplyRecorder(self.runtime.metadata)
+
+    @cached_property
+    def suspensions(self) -> SuspensionMonitor:
+        return SuspensionMonitor(self.runtime, self.ledger.log)
 
     @cached_property
     def archive_markers(self) -> ArchiveMarkers:

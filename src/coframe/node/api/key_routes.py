@@ -35,8 +35,11 @@ async def put_chain(call: Call, member: Member | None) -> None:
     was_certified = runtime.keys.is_certified
     is_administrator = member is not None and member.role is Role.ADMINISTRATOR
     member_chains, log = call.context.member_chains, call.context.ledger.log
-    # Such a chain lacks the data key of the nodes' own entries, which no recovery could then decrypt.
-    if member_chains.is_competing(chain) and has_confirmed_log(await log.refresh()):
+    # Such a chain lacks the data key of the nodes' own entries, which no recovery could then decrypt. The root key can
+    # merge it, unless it has a later root.
+    own_chain = runtime.keys.trust_root.chain
+    has_same_root = own_chain is not None and chain.root == own_chain.root
+    if member_chains.is_competing(chain) and (has_same_root or has_confirmed_log(await log.refresh())):
         await member_chains.record_chain(chain, call.public_key)
         raise RefusalError(Reason.CONFLICT, LATE_CHAIN_NOTICE)
     try:

@@ -116,9 +116,9 @@ async def require_witness(call: Call, member: Member) -> None:
             raise RefusalError(Reason.UNAUTHENTICATED, message)
 
 
-async def _record_stored_enrollment(log: PoolLog, report: WitnessReport, state: LogState) -> None:
+async def _record_stored_enrollment(log: PoolLog, name: str, report: WitnessReport, state: LogState) -> None:
     """``report`` is an administrator's. Its command ends only after this write, so a restart cannot undo it."""
-    while True:
+    while name not in (state.unstored_administrators or ()):
         index = state.tail.index if _is_current(report, state) else get_acknowledged_index(report, state.mode.epoch)
         if (updated := state.mark_stored(index)) == state or await log.swap_state(state, updated):
             return
@@ -228,8 +228,8 @@ async def synchronize_log(call: Call, member: Member) -> web.StreamResponse:
     if (request := _request_chain(call, report)) is not None:
         return build_reply(request)
     state = await _check_report(context, report)
-    if member.is_active_administrator:
-        await _record_stored_enrollment(log, report, state)
+    if member.is_active_administrator and not report.is_abstaining:
+        await _record_stored_enrollment(log, member.name, report, state)
 
     def is_reply_obsolete() -> bool:
         return (log.state.mode.epoch, log.state.is_serving) != (state.mode.epoch, state.is_serving)
@@ -259,7 +259,7 @@ async def follow_log(context: ApiContext) -> None:
             context.ledger.log.changes.notify()
             await context.view.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
 
-    await run_until_first(context.ledger.log.run(), forward_lost_contact())
+    await run_until_first(context.ledger.log.run(), forward_lost_contact(), context.suspensions.run())
 
 
 ROUTES = [

@@ -220,7 +220,11 @@ class ChainPlanner:
             first_revision = known_head.number + 1
         revert_to = (await self._ledger.get_settings()).revert_to
         changes, missing_weights, lacks_headers = None, list[BlobRef](), False
-        if not await self._is_stored(stored, target) or await self._lacks_newest_blobs(stored, revert_to):
+        if (
+            not await self._is_stored(stored, target)
+            or await self._lacks_newest_blobs(stored, revert_to)
+            or await self._find_outdated_placeholder(stored, target)
+        ):
             revisions = [decode_message(item, Revision) for item in await self._list_values(REVISION_PREFIX)]
             added, kept_count = link_chain(revisions, target.head, [*headers, *(item.head for item in logged_states)])
             parent_hashes = [hash_message(item) for item in islice(revisions, max(kept_count - 1, 0), kept_count)]
@@ -264,6 +268,25 @@ class ChainPlanner:
             and not await self._ledger.list_revisions(stored.head.number + 1, 1)
             and not await self._ledger.list_results(stored.ended_round_number + 1, 1)
         )
+
+    async def _find_outdated_placeholder(self, stored: RoundState, target: RoundState) -> int | None:
+        """Return the first lost round to write again, since the best weights that it gave up have returned.
+
+        The regions accept another best revision than the signed one only while its weights are absent.
+        """
+        result, carryover = stored.result, await self._ledger.get_carryover()
+        if target.phase != "ended" or result is None or result != target.result or carryover is None:
+            return None
+        results = await self._ledger.list_results(carryover.round_number, MAX_INTEGER // 2)
+        if not results or any(item.skip is None or item.skip.reason is not Reason.ROUND_LOST for item in results):
+            return None
+        if carryover.best_revision > stored.head.number or not await has_blob(self._blobs, result.report):
+            return None
+        report = await self._records.read_message(result.report, RoundReport)
+        if report.best_revision == carryover.best_revision:
+            return None
+        weights = (await self._ledger.get_revision(carryover.best_revision)).weights
+        return carryover.round_number if await has_blob(self._blobs, weights, is_majority_sufficient=True) else None
 
     async def _lacks_newest_blobs(self, stored: RoundState, revert_to: int | None) -> bool:
         """The metadata can come from a later disk than the blobs. Check those without which no round can follow."""
@@ -332,6 +355,8 @@ class ChainPlanner:
         logged_results = {item.result.round_number: item.result for item in logged_states if item.result}
         candidates = results[: min(stored.ended_round_number, target.ended_round_number)]
         candidates = candidates[: count_kept_results(candidates, chain, logged_results)]
+        if outdated_round := await self._find_outdated_placeholder(stored, target):
+            candidates = candidates[: outdated_round - 1]
         kept_results = await self._select_usable_results(candidates)
         stored_count = min(kept_revision_count, (kept_results[-1].head_revision if kept_results else 0) + 1)
         supplied_results = link_results(

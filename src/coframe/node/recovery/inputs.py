@@ -135,6 +135,8 @@ async def adopt_segment(metadata: MetadataStore, log: PoolLog, segment: LogSegme
         record = build_gap_record(state.tail.index, tail.snapshot_index)
         unstored_index = tail.index if tail.index > final_index else UNSET  # A site may have sent the segment.
         updated = replace(state.apply_event(event), tail=tail, final_index=final_index, unstored_index=unstored_index)
+        if unstored_index is UNSET:
+            updated = replace(updated, unstored_administrators=UNSET)
         await log.swap_state(state, updated, record)
 
 

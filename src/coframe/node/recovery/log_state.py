@@ -66,6 +66,7 @@ class LogState(Message, frozen=True):
     unlogged_revision: Count | None = None  # The head that a release without a log had published.
     # The newest entry that may enroll a site or have a discontinuity, until it is final or an administrator stores it.
     unstored_index: Count | UnsetType = UNSET
+    unstored_administrators: tuple[str, ...] | UnsetType = UNSET  # Their enrollment is not stored yet.
     # Unix times for the rule of ``silence``.
     contact_ms: Count | UnsetType = UNSET  # When the pool last served, with W of its witnesses online.
     restarted_at_ms: Count | UnsetType = UNSET  # When the newest recovery began.
@@ -114,9 +115,10 @@ class LogState(Message, frozen=True):
         """A pending head that the root key has kept becomes final once its discontinuity is stored."""
         if not self.unstored_index or index < self.unstored_index:
             return self
+        updated = replace(self, unstored_index=UNSET, unstored_administrators=UNSET)
         if self.is_serving and self.pending is not None and self.tail.keeps_revision(self.pending.number):
-            return replace(self, unstored_index=UNSET, final_revision=self.pending.number, pending=None)
-        return replace(self, unstored_index=UNSET)
+            return replace(updated, final_revision=self.pending.number, pending=None)
+        return updated
 
     def skip_sequence(self) -> "LogState":
         """Outrank the copies in workers that outlive a return to older disks. No safety rests on the clock."""

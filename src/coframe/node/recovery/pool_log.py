@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Callable, Collection, Mapping, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
@@ -175,12 +176,14 @@ class PoolLog:
         revision: Revision | None = None,
         is_allowed_in_recovery: bool = False,
         is_enrollment: bool = False,
+        administrator_names: Collection[str] = (),
         build_indexed_records: Callable[[int], Mapping[str, bytes]] = lambda _: {},
     ) -> bool:
         """As ``MetadataStore.transact``, with an entry. ``revision`` is the one that the write publishes.
 
         ``build_indexed_records`` gets the entry's index, and returns further puts.
         With ``is_enrollment``, no first witnesses are appointed until an administrator has stored the entry.
+        The same holds with ``administrator_names``, whom it enrolls, and whose acknowledgment does not count for that.
         Raises ``RecoveringError`` during a recovery. With ``is_allowed_in_recovery`` it then writes without an entry,
         which suits only records that are not logged.
         """
@@ -190,8 +193,9 @@ class PoolLog:
                 index = state.tail.index + 1
                 records = {**puts, **build_event_record(index, events), **build_indexed_records(index)}
                 updated, entry_record = self.build_append(state, event, records, block_size, revision)
-                if is_enrollment:
-                    updated = replace(updated, unstored_index=index)
+                if is_enrollment or administrator_names:
+                    names = tuple(sorted({*(state.unstored_administrators or ()), *administrator_names}))
+                    updated = replace(updated, unstored_index=index, unstored_administrators=names or UNSET)
                 if await self.swap_state(state, updated, records | entry_record, delete_prefixes, expected=expected):
                     return True
                 previous, state = state, await self.refresh()

@@ -252,6 +252,9 @@ class Recovery:
             discontinuities = (*state.tail.discontinuities, mode.discontinuity)
             tail = replace(state.tail, discontinuities=discontinuities)
             updated = replace(updated, tail=tail, unstored_index=entry_index)
+            names = {member.name for member in await self._ledger.list_members() if member.is_active_administrator}
+            if names <= set(state.unstored_administrators or ()):  # The root key has abandoned the earlier ones.
+                updated = replace(updated, unstored_administrators=UNSET)
             puts[WITNESSES_KEY] = encode_message((WitnessChange(entry_index, WitnessSet()),))
         if state.tail.epoch is None:
             puts[WITNESSES_KEY] = encode_message(FIRST_WITNESSES)

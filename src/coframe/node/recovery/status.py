@@ -170,7 +170,8 @@ def describe_recovery(status: RecoveryStatus, hides_sites: bool = False) -> str 
         if status.needs_administrator and status.state != "recovering":
             return (
                 "The new revision is withheld until an administrator has stored the sites' enrollment and any "
-                "discontinuity: run `coframe pool reconcile` with a writable directory."
+                "discontinuity: run `coframe pool reconcile` with the original, writable directory. An administrator "
+                "who was enrolled since counts only once no earlier one is left, and then needs --abandon-sites."
             )
         if status.needs_administrator:
             return "The pool is read-only until an administrator confirms its state: run `coframe pool reconcile`."

@@ -8,6 +8,7 @@ rounds and slots only advance, and settings and members have a generation.
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
+from operator import attrgetter
 from typing import Any, Literal, TypeVar
 
 from msgspec import UNSET, UnsetType, field
@@ -61,7 +62,7 @@ from coframe.protocol.encoding import (
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.events import Event, EventKind, describe_member_change, describe_own_key_change
 from coframe.protocol.gate_config import GateHistory
-from coframe.protocol.members import Member, Standing
+from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.readers import find_reader_action
 from coframe.protocol.rounds import (
@@ -284,6 +285,13 @@ def _build_state_conditions(state: RoundState) -> dict[str, bytes | None]:
     encoded = encode_message(replace(state, record=None, result=None))
     next_result_key = format_numbered_key(RESULT_PREFIX, state.round_number + (state.phase == "ended"))
     return {STATE_KEY: ValuePrefix(encoded[: encoded.index(b',"record":')]), next_result_key: None}
+
+
+def _admits_administrator(previous: Member | None, member: Member) -> bool:
+    if member.role is not Role.ADMINISTRATOR or member.is_revoked:
+        return False
+    fields = attrgetter("role", "is_revoked", "public_key", "invitation_hash")
+    return previous is None or fields(previous) != fields(member)
 
 
 def withdraws_site_key(previous: Member | None, member: Member) -> bool:
@@ -752,6 +760,7 @@ class Ledger:
         else:
             puts |= await self.enrollments.build_reissue_records(changes)
             events = [event for change in changes for event in describe_member_change(*change)]
+        admitted_names = [member.name for previous, member in changes if _admits_administrator(previous, member)]
         return await self.log.transact(
             expected,
             puts,
@@ -759,6 +768,7 @@ class Ledger:
             events=events,
             block_size=SIGNED_CHANGE_BLOCK_SIZE if request_hash else BLOCK_SIZE,
             is_enrollment=is_enrollment,
+            administrator_names=[] if is_own_key else admitted_names,
             build_indexed_records=build_records,
         )
 

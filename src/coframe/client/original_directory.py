@@ -1,0 +1,81 @@
+"""Which directory of an administrator is its witness. See journal/bugs/enrollment-missing-from-log.md.
+
+Only the *original* acknowledges and promises, so the directory that answers a recovery has every acknowledged entry.
+It has an empty file, and a record of that file's ``st_ctime_ns``, which no tool can copy.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import UNSET
+
+from coframe.client.log_file import LogFile
+from coframe.client.trust_store import TrustStore
+from coframe.protocol.encoding import Digest, Message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import PoolIdentity, Role
+from coframe.storage.files import PRIVATE_FILE_MODE, lock_file, write_file_atomically
+from coframe.storage.record_file import CorruptFileError, read_record, write_record
+
+STAMP_FILE_NAME = ".coframe-original"
+CLAIM_FILE_NAME = ".coframe-original.json"
+LOCK_FILE_NAME = ".coframe-original.lock"
+
+
+class CopiedDirectoryError(CoframeError):
+    """The operation needs the original directory."""
+
+
+class OriginalClaim(Message, frozen=True):
+    pool: Digest  # Two copies can each begin a founding, of which one is completed.
+    stamp_ctime_ns: str | None  # In decimal. None in a directory that is known to be a copy.
+
+
+def _write_claim(directory: Path, pool_id: str, is_original: bool) -> None:
+    ctime_ns = None
+    if is_original:
+        write_file_atomically(directory / STAMP_FILE_NAME, b"", PRIVATE_FILE_MODE)
+        ctime_ns = str((directory / STAMP_FILE_NAME).stat().st_ctime_ns)
+    write_record(directory / CLAIM_FILE_NAME, OriginalClaim(pool_id, ctime_ns))
+
+
+def write_claim(directory: Path, pool_id: str, is_original: bool = True, replaces_claim: bool = True) -> None:
+    with lock_file(directory / LOCK_FILE_NAME):
+        if replaces_claim or not (directory / CLAIM_FILE_NAME).exists():
+            _write_claim(directory, pool_id, is_original)
+
+
+def is_original(directory: Path, identity: PoolIdentity) -> bool:
+    """Without a claim, a writable directory is the original if a release before 0.6.0 has used it."""
+    try:
+        claim = read_record(directory / CLAIM_FILE_NAME, OriginalClaim)
+    except FileNotFoundError:
+        chain = TrustStore(identity, directory, lambda: None).trust_root.chain
+        has_no_log = identity.root_fingerprint is UNSET or (chain is not None and chain.origin is None)  # Before 0.5.0.
+        was_used = has_no_log or LogFile(directory, Role.ADMINISTRATOR).path.exists()
+        return was_used and os.access(directory, os.W_OK)
+    except CorruptFileError:
+        return False
+    with suppress(FileNotFoundError):
+        return claim == OriginalClaim(identity.pool_id, str((directory / STAMP_FILE_NAME).stat().st_ctime_ns))
+    return False
+
+
+def resolve_original(directory: Path, identity: PoolIdentity) -> bool:
+    """Return ``is_original``, and store a missing claim. Call it before the log is stored, which changes the result."""
+    if not (directory / CLAIM_FILE_NAME).exists() and os.access(directory, os.W_OK):
+        write_claim(directory, identity.pool_id, is_original(directory, identity), replaces_claim=False)
+    return is_original(directory, identity)
+
+
+def require_original(directory: Path, identity: PoolIdentity, is_storing: bool) -> None:
+    """Raise ``CoframeError`` unless the directory can answer a recovery, and with ``is_storing`` also acknowledge."""
+    if is_storing and not os.access(directory, os.W_OK):
+        raise CoframeError(f"{directory} is read-only, and the pool waits until an administrator has stored its log")
+    if not resolve_original(directory, identity):
+        raise CopiedDirectoryError(
+            f"{directory} is a copy of the administrator's directory, or its files' owner or mode has changed, so it "
+            "may lack log entries of the original. Use the original. If that is lost or was moved, delete all but the "
+            "newest copy, and run `coframe pool reconcile --no-other-copies` with it"
+        )

@@ -1,0 +1,111 @@
+"""Two copies of the administrator's directory, at a pool whose disks are from before its first site."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+
+from coframe.admin.backup import write_backup
+from coframe.admin.reconciliation import fetch_recovery_status
+from coframe.client.log_file import LogFile
+from coframe.client.original_directory import CLAIM_FILE_NAME, is_original, resolve_original
+from coframe.client.witness import create_witness
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Role
+from coframe.protocol.pool_log import WitnessLog
+from coframe.site.enrollment import join_pool
+from coframe.site.invitations import load_invitation
+from tests.administration.test_key_rotation import KeyPool
+from tests.support.commands import invoke_command
+from tests.support.pool import PoolFixture
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def pool(tmp_path):
+    async with KeyPool(tmp_path / "pool", 1, starts_witness=False) as pool:
+        await pool.start_nodes()
+        await pool.run_command("status")
+        shutil.copytree(pool.admin_directory, tmp_path / "copy")
+        yield pool
+
+
+async def start_first_site(pool, tmp_path) -> None:
+    (enrollment,) = await pool.run_json_command("enroll", "a", "--output-directory", tmp_path / "invitations")
+    await join_pool(pool.get_site_directory("a"), load_invitation(tmp_path / enrollment["invitation"]))
+    await pool.open_site("a")
+
+
+async def test_outdated_copy_resumes_no_older_disks(pool, tmp_path):
+    original, data_directory = pool.admin_directory, pool.directory / "node-0/data"
+    await pool.cluster.stop()
+    shutil.copytree(data_directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.sock*"))
+    await pool.start_nodes()
+    await pool.run_command("reconcile")
+    await start_first_site(pool, tmp_path)
+    assert (await pool.run_round(1))[0].revision == 1
+    await pool.sites.pop("a").__aexit__(None, None, None)
+    await pool.cluster.stop()
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "snapshot", data_directory)
+    await pool.start_nodes()
+
+    pool.admin_directory = tmp_path / "copy"
+    for options in ((), ("--abandon-sites", "--no-other-disks")):
+        with pytest.raises(CoframeError, match="is a copy of the administrator's directory"):
+            await pool.run_command("reconcile", "--wait-s", 0, *options)
+    assert (await fetch_recovery_status(pool.administrator)).state == "recovering"
+    pool.admin_directory = original
+    with pytest.raises(CoframeError, match="more of these sites: a"):
+        await pool.run_command("reconcile", "--wait-s", 1)
+    await pool.open_site("a")
+    await pool.run_command("reconcile")
+    assert (await pool.administrator.get_head()).message.number == 1
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+async def test_enrollment_that_the_original_lacks_makes_no_revision_final(pool, tmp_path, monkeypatch, is_read_only):
+    async def needs_administrator() -> bool:
+        assert (await pool.administrator.get_head()).message.number == 0
+        return (await fetch_recovery_status(pool.administrator)).needs_administrator
+
+    with monkeypatch.context() as patch:
+        if is_read_only:
+            patch.setattr(os, "access", lambda _, mode: mode != os.W_OK)  # Permissions do not bind root.
+        else:
+            pool.admin_directory = tmp_path / "copy"
+        await start_first_site(pool, tmp_path)
+        await pool.open_round()
+        async with create_witness(pool.administrator, pool.admin_directory), asyncio.TaskGroup() as tasks:
+            taking_part = tasks.create_task(pool.sites["a"].run_round())
+            await wait_until(needs_administrator)
+            with pytest.raises(CoframeError, match="is read-only" if is_read_only else "is a copy"):
+                await pool.run_command("reconcile")
+            patch.undo()
+            await pool.run_command("reconcile", *["--no-other-copies"] * (not is_read_only))
+    assert taking_part.result().revision == 1
+
+
+async def test_restore_from_a_copy_waits_until_the_operator_has_chosen_it(pool, tmp_path):
+    await write_backup(pool.administrator, tmp_path / "backup")
+    await pool.cluster.stop()
+    shutil.copytree(pool.directory, tmp_path / "offline", ignore=shutil.ignore_patterns("data", "*.sock*"))
+    arguments = tmp_path / "backup", tmp_path / "offline", "--output-directory", tmp_path / "restored"
+    await asyncio.to_thread(invoke_command, "pool", "restore", *arguments)
+    async with PoolFixture(tmp_path / "restored", 1, starts_witness=False) as restored:
+        await restored.start_nodes()
+        with pytest.raises(CoframeError, match="--no-other-copies"):
+            await restored.run_command("reconcile")
+        await restored.run_command("reconcile", "--no-other-copies")
+
+
+def test_only_the_used_directory_of_an_earlier_release_becomes_the_original(tmp_path):
+    identity = PoolFixture(tmp_path / "pool", 1).credentials.identity
+    used, unused = tmp_path / "pool/admin", tmp_path / "unused"
+    (used / CLAIM_FILE_NAME).unlink()
+    shutil.copytree(used, unused)
+    LogFile(used, Role.ADMINISTRATOR).update_log(WitnessLog(), lambda log: log)
+    assert (resolve_original(used, identity), resolve_original(unused, identity)) == (True, False)
+    LogFile(unused, Role.ADMINISTRATOR).update_log(WitnessLog(), lambda log: log)
+    assert (is_original(used.rename(tmp_path / "moved"), identity), is_original(unused, identity)) == (True, False)
