@@ -155,8 +155,7 @@ def build_initial_records(
         records[EXPIRED_ROUND_KEY] = str(expired_round)
     if manifest.retention_round_count:
         records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
-    administrator_count = sum(item.is_active_administrator for item in manifest.members)
-    recovery_records = build_restore_records(log, head.number, administrator_count == 1 and has_original_log)
+    recovery_records = build_restore_records(log, head.number, administrator.public_key if has_original_log else None)
     if log is not None and manifest.log is not UNSET:
         snapshot_index = max(entry.index for entry in log.entries if entry.is_snapshot)
         recovery_records |= build_gap_record(manifest.log.head.message.index, snapshot_index)

@@ -547,6 +547,18 @@ class Script(RecoverySchedule):
         reading = self._reader.start_task(create_client(self._pool, "site0").get_round())
         assert not await poll_until(reading.done, 5)
 
+    async def restore_a_backup_from_before_an_administrator(self) -> None:
+        await self.publish_revisions()
+        backup, second = take_snapshot(self._pool), Member("second", Role.ADMINISTRATOR, get_key("second").public_key)
+        await self._start_command(partial(PoolClient.put_members, members=[second]))
+        await self.publish_revisions()
+        self.restart_nodes(DiskLoss.RESTORE, backup)
+        await asyncio.sleep(10)
+        status = await self._start_command(fetch_recovery_status)
+        assert (status.state, status.pending_sites) == ("recovering", (second.name,))
+        await self._reader.start_task(Witness(create_client(self._pool, second.name)).synchronize_log())
+        await self._run_final_round()
+
     async def _revoke_first_sites(self, client: PoolClient) -> None:
         await client.request("POST", "/v1/admin/revocations", object, ["site0", "site1"])
 
@@ -821,6 +833,10 @@ def test_pending_head_that_an_unstored_discontinuity_names_is_not_final():
 
 def test_restored_pool_serves_no_site_a_round_record_that_a_discontinuity_may_have_abandoned():
     run_script(Script.read_the_round_of_a_restored_backup)
+
+
+def test_restore_awaits_an_administrator_who_was_enrolled_after_the_backup():
+    run_script(Script.restore_a_backup_from_before_an_administrator)
 
 
 @pytest.mark.parametrize("outage_s", [3000, 3700])

@@ -70,6 +70,7 @@ class LogState(Message, frozen=True):
     # Unix times for the rule of ``silence``.
     contact_ms: Count | UnsetType = UNSET  # When the pool last served, with W of its witnesses online.
     restarted_at_ms: Count | UnsetType = UNSET  # When the newest recovery began.
+    restoring_key: Digest | UnsetType = UNSET  # Until a restored pool resumes. ``contact_ms`` then excuses only it.
 
     @property
     def is_serving(self) -> bool:

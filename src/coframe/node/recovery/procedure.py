@@ -277,6 +277,7 @@ class Recovery:
             pending=None if is_final else PendingRevision(head.number, entry_index, get_unix_time_ms(), had_sites),
             witness_version=updated.sequence + 1,
             contact_ms=get_unix_time_ms() if had_sites and mode.discontinuity is None else updated.contact_ms,
+            restoring_key=UNSET,
             unlogged_revision=head.number if is_unlogged else None,
             rewrite_count=updated.rewrite_count + (is_rewrite and round_state != stored),
         )

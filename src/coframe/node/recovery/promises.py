@@ -25,6 +25,7 @@ class PromiseCounter:
     enrollments: Enrollments
     held_revocations: frozenset[str] = frozenset()
     contact_ms: int | None = None  # None never expires.
+    restoring_key: str | None = None  # With it, ``contact_ms`` is the time at which that administrator answered.
 
     @property
     def is_contact_expired(self) -> bool:
@@ -53,7 +54,11 @@ class PromiseCounter:
         has_administrator = any(member.is_active_administrator for member in administrators)
         missing = find_missing_promises(self.changes, self.final_index, promised_ids, has_administrator, enrolled_ids)
         if not self.is_contact_expired:
-            return missing
+            if self.restoring_key is None:
+                return missing
+            restorers = [item for item in self.members if item.public_key == self.restoring_key]
+            promised_ids |= {get_id(member.name) for member in restorers}
+            has_administrator |= any(member.is_active_administrator for member in restorers)
         # Any administrator may have made a discontinuity that these disks and their witnesses predate.
         absent_ids = {get_id(item.name) for item in self._list_possible_holders() if item.role is Role.ADMINISTRATOR}
         absent_ids -= promised_ids
@@ -78,4 +83,5 @@ async def read_promise_counter(metadata: MetadataStore, ledger: Ledger, state: L
     changes, members = await ledger.log.read_witnesses(state), await ledger.list_members()
     enrollments, held_revocations = await ledger.enrollments.read_enrollments(), await read_held_revocations(metadata)
     contact_ms = get_contact_ms(state, await ledger.get_state())
-    return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations, contact_ms)
+    restoring_key = state.restoring_key or None
+    return PromiseCounter(changes, state.final_index, members, enrollments, held_revocations, contact_ms, restoring_key)

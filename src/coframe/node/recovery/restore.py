@@ -2,7 +2,7 @@
 
 import secrets
 
-from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.node.recovery.inputs import BACKUP_RETENTION_KEY, build_entry_records
 from coframe.node.recovery.log_state import LOG_STATE_KEY, LogState, LogTail
@@ -21,11 +21,12 @@ EARLIER_PREFIXES = (EARLIER_READ_ONLY_KEY, "restore/", "start_check/")
 
 
 def build_restore_records(
-    log: LogSegment | None, head_revision: int, has_one_administrator: bool = False
+    log: LogSegment | None, head_revision: int, restoring_key: str | None = None
 ) -> dict[str, bytes]:
     """A backup of a release before 0.5.0 has no ``log``.
 
-    A restore compares the backup's log with its administrator's, which is as good as that administrator's answer.
+    A restore compares the backup's log with that of the administrator with ``restoring_key``, which is as good as
+    that one's answer.
     """
     if log is None:
         epoch, tail, final_index, records = Epoch(0, 0, secrets.token_hex(32)), LogTail(), 0, dict[str, bytes]()
@@ -33,8 +34,9 @@ def build_restore_records(
         head, (tail, records) = log.head.message, build_entry_records(log.entries)
         epoch, final_index = choose_next_epoch(head.epoch, secrets.token_hex(32)), head.final_index
     records[HELD_NODE_REQUEST_KEY] = b""  # The restore has chosen the nodes.
-    contact_ms = get_unix_time_ms() if has_one_administrator else UNSET
-    state = LogState(0, AdoptingLog(epoch), tail, final_index, head_revision, contact_ms=contact_ms)
+    state = LogState(0, AdoptingLog(epoch), tail, final_index, head_revision)
+    if restoring_key is not None:
+        state = replace(state, contact_ms=get_unix_time_ms(), restoring_key=restoring_key)
     return records | {LOG_STATE_KEY: encode_message(state)}
 
 

@@ -31,7 +31,7 @@ def get_contact_ms(state: LogState, round_state: RoundState) -> int:
 def may_predate_discontinuity(state: LogState, round_state: RoundState) -> bool:
     """Return whether the record of ``round_state`` may be of an abandoned chain."""
     is_unconfirmed = not state.is_serving and round_state.record is not None
-    return is_unconfirmed and is_contact_expired(get_contact_ms(state, round_state))
+    return is_unconfirmed and (bool(state.restoring_key) or is_contact_expired(get_contact_ms(state, round_state)))
 
 
 def require_silence(state: LogState) -> None:

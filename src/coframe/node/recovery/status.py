@@ -21,8 +21,8 @@ from coframe.storage.metadata import MetadataStore
 
 FINALITY_GRACE_PERIOD_MS = 5000  # A shorter wait for acknowledgments is part of every publication.
 EXPIRED_CONTACT_ADVICE = (
-    "The nodes' disks have had no contact with the sites for over an hour, and may predate a discontinuity, so each "
-    "administrator must run `coframe pool reconcile`"
+    "The nodes' disks are restored or have had no contact with the sites for over an hour, and may predate a "
+    "discontinuity, so each administrator must run `coframe pool reconcile`"
 )
 
 
@@ -88,7 +88,10 @@ async def _add_missing_promises(
     missing, plan = counter.find_missing_replies(replies, mode.plan), mode.plan
     if missing is not None:
         awaits_all_members = any(not change.witnesses.names for change in counter.changes)
-        is_contact_expired = counter.is_contact_expired and not awaits_all_members
+        administrator_names = {member.name for member in counter.members if member.role is Role.ADMINISTRATOR}
+        awaits_administrator = not administrator_names.isdisjoint(map(get_witness_name, missing.witness_ids))
+        is_expired = counter.is_contact_expired or awaits_administrator or missing.needs_administrator
+        is_contact_expired = is_expired and not awaits_all_members
         status = replace(status, awaits_all_members=awaits_all_members, is_contact_expired=is_contact_expired)
     elif plan.lacks_headers or mode.epoch.era > (state.tail.epoch or mode.epoch).era:
         # Any site may hold the headers, or the log of that era.
