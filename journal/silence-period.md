@@ -43,7 +43,7 @@ A marker in the archive would spare the administrators' answer, but the default 
 | All nodes are down for under 50 minutes, and R sites answer within the hour | No operator | The same |
 | For longer, or from an older snapshot | No operator | Any command of each administrator, or the root key |
 | The upgrade of a pool of 0.5.0 whose newest round opened over an hour ago, however short the stop | One administrator's `pool resume` | Each administrator, or the root key |
-| A restore of a pool with several administrators | One of them | Each, or the root key |
+| A restore of a pool with several administrators | One of them | Each, or the root key. [The adopted log](bugs/restore-skips-later-administrator.md) says who they are. |
 | `--abandon-sites` | At once | After 65 minutes (up to 75 in a running pool), or with `--no-other-disks` |
 | A serving pool | | One write every 4 to 10 minutes |
 
@@ -55,4 +55,4 @@ From seed 500800000 on, each odd seed scales the periods to seconds, loses most 
 With the administrators' rule disabled, 8 of the first 20 such seeds fork. With it, 2,000 schedules (600 from seed 500810000 and 1,400 from 500820000, half of them of this kind) had no violation.
 
 An earlier, unfinished run from seed 500800000 had six stalls. In the one that was traced, the discontinuity had [abandoned a key rotation](bugs/abandoned-rotation-locks-site-out.md), so the next recovery waited for a key that no daemon has.
-The new step now signs a second discontinuity if a schedule with a rotation stalls, as the older steps do. All six then pass.
+The new step then signed a second discontinuity if a schedule with a rotation stalled, as the older steps did, and all six passed. That [hid a bug](bugs/abandoned-rotation-locks-site-out.md), and the steps are deleted.

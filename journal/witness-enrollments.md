@@ -66,7 +66,7 @@ The new rule makes discontinuities more common: the reissue of a pool's only sit
 From seed 500500000 on, the schedules also draw reissues of running and of stopped sites, key rotations, merged organizations, the revocation of all sites and discontinuities of a serving pool, and no administrator need have seen the first appointment.
 On the nodes of 0.5.0, 10 of the first 200 forked. With only the enrollments removed (the mutation `witness_is_a_name`), 2 of 34 that roll back a stopped site's reissue do.
 With the new rules, no fork, loss or crash showed in 200 schedules from seed 500500000, 400 from 500510000, and an unfinished run of at least 293 from seed 500501000. Four stalled, all after a rotation, as follows. That is far from three searches of 20,000.
-The search found that [an abandoned rotation locks its site out](bugs/abandoned-rotation-locks-site-out.md); a schedule then reissues that site. In seeds 500501292 and 500510253, a reissue overtook a rotation, so the previous daemon never got its enrollment's last key and could not answer. The pool waits for the root key, and a schedule now signs for it.
+The search found that [an abandoned rotation locks its site out](bugs/abandoned-rotation-locks-site-out.md); a schedule then reissues that site. In seeds 500501292 and 500510253, a reissue overtook a rotation, so the previous daemon never got its enrollment's last key and could not answer. The pool waited for the root key, and a schedule signed for it. Both are fixed since, and those steps are deleted.
 The search still has no node key changes, no workers that outlive a rollback, and not the real `SiteClient`.
 
 ## The cost in availability
