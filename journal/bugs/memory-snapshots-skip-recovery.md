@@ -10,6 +10,7 @@
 
 **Fix.** Each API worker compares its wall clock with its monotonic one, every second and before every request. If the wall clock has gained over 10 s, it stores the interval under `log/suspensions/`, and holds its requests for up to 2 s.
 Once the intervals of a majority overlap, the pool begins a recovery. A minority's jump changes nothing else.
+My first version stalled seed 415: a majority's clocks went back an hour and returned, and the recovery then waited for an administrator. A jump that only undoes a backward one no longer counts.
 
 | Option | Why it lost |
 |---|---|

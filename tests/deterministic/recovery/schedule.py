@@ -307,9 +307,12 @@ class RecoverySchedule:
         self._checker.revoked_names.clear()
         reinstated_round = self._checker.round_state.round_number + 1
         await poll_until(lambda: all(task.done() for task in self._rotations.values()), ABSENCE_S)
+        previous_keys = {get_key(name).public_key for site in self._sites for name in site.previous_key_names}
+        while any(item.is_active_site and item.public_key in previous_keys for item in await client.list_members()):
+            await asyncio.sleep(1)  # The site repeats its abandoned rotation.
         stored = {member.name: member.public_key for member in await client.list_members()}
         keys = {site: get_key(site.key_name).public_key for site in self._sites}
-        # A site whose rotation was abandoned repeats it, and a revoked one does so once it is reinstated.
+        # A revoked one does so once it is reinstated.
         keys |= {
             site: stored[site.name]
             for site in self._sites

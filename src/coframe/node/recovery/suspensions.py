@@ -51,15 +51,22 @@ class SuspensionMonitor:
         self._runtime, self._log = runtime, log
         self._sample: tuple[int, float, int] | None = None  # The Unix, the monotonic and the log's restart time.
         self._suspension: Suspension | None = None
+        self._backward_step_ms = 0.0  # The wall clock's newest step, if it was one. Undoing it is no suspension.
         self._changes = Notifier()
 
     def _detect_suspension(self) -> bool:
         """Return whether a suspension has yet to be compared with those of the other nodes."""
         previous, now_ms, now = self._sample, get_unix_time_ms(), time.monotonic()
         self._sample = now_ms, now, _get_restart_time(self._log.state)
-        if previous is not None and now_ms - previous[0] - 1000 * (now - previous[1]) > MIN_SUSPENSION_MS:
-            self._suspension = Suspension(previous[2], previous[0], now_ms)
-            self._changes.notify()
+        if (
+            previous is not None
+            and abs(step_ms := now_ms - previous[0] - 1000 * (now - previous[1])) > MIN_SUSPENSION_MS
+        ):
+            is_correction = abs(step_ms + self._backward_step_ms) <= MIN_SUSPENSION_MS
+            self._backward_step_ms = min(step_ms, 0.0)
+            if step_ms > 0 and not is_correction:
+                self._suspension = Suspension(previous[2], previous[0], now_ms)
+                self._changes.notify()
         return self._suspension is not None
 
     async def require_continuity(self) -> None:
