@@ -21,6 +21,7 @@ from .formats import (
     is_signed_by,
     list_key_regions,
     list_signers,
+    verify_region_seed,
 )
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
@@ -286,7 +287,13 @@ def check_challenges(record: Record) -> Iterator[str]:
         if (challenge := status["challenge"]) is not None:
             answers = submissions.get((number, event["client"]), {}).get("answers", [])[: challenge["exchange_index"]]
             hashes = [status["commitment_hash"], *(item["digest"] for item in answers)]
-            seed = derive_challenge_seed(record.reports[number]["secret"], hashes)
+            if region_keys := record.reports[number]["record"].get("region_keys"):
+                try:
+                    seed = verify_region_seed(region_keys, hashes, challenge["proofs"][-1])
+                except IntegrityError:
+                    seed = None
+            else:
+                seed = derive_challenge_seed(record.reports[number]["secret"], hashes)
             if status["receipt"] is None or seed != challenge["seed"]:
                 yield f"round {number}: {event['client']} got the underived challenge {challenge}"
         if "/answers/" in event["target"]:

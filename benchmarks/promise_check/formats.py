@@ -36,6 +36,16 @@ def derive_challenge_seed(secret: str, hashes: list[str]) -> str:
     return vrf.compute_output(vrf.create_proof(bytes.fromhex(key), bytes.fromhex(message)))[:32].hex()
 
 
+def verify_region_seed(region_keys: list[str], hashes: list[str], proof: str) -> str:
+    """Return the seed that ``proof`` proves under the record's ``region_keys``."""
+    message = bytes.fromhex(derive_digest("challenge input", *map(bytes.fromhex, hashes)))
+    parts = [bytes.fromhex(proof[160 * index : 160 * (index + 1)]) for index in range(len(region_keys))]
+    outputs = [
+        vrf.verify_proof(bytes.fromhex(key), message, part) for key, part in zip(region_keys, parts, strict=True)
+    ]
+    return derive_digest("region seed", *outputs)
+
+
 def encode_message(message: Json) -> bytes:
     return json.dumps(message, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
 

@@ -21,8 +21,7 @@ from coframe.node.state.wrong_results import WRONG_RESULT_PREFIX
 from coframe.protocol.api import RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.challenges import derive_challenge_seed
-from coframe.protocol.encoding import FORMAT_VERSION, decode_message, hash_bytes, hash_message
+from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import (
     Commitment,
@@ -33,7 +32,7 @@ from coframe.protocol.rounds import (
     select_accepted,
 )
 from coframe.protocol.wrong_results import WrongResult
-from tests.deterministic.evaluation import ALIGNED_TAG, compute_answer, decode_delta
+from tests.deterministic.evaluation import ALIGNED_TAG, compute_answer, decode_delta, derive_seed
 from tests.deterministic.metadata import Changes
 from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import HONEST_BEHAVIORS, Behavior
@@ -181,7 +180,9 @@ class Checker:
         commitment, contents = submission.commitment.message, self._pool.disks.contents
         payload, answers = contents[commitment.payload], submission.answers
         seeds = [
-            derive_challenge_seed(FORMAT_VERSION, secret, commitment, answers[:index])
+            derive_seed(
+                self._pool.world, self._states[commitment.round_number].record, secret, commitment, answers[:index]
+            )
             for index in range(EXCHANGE_COUNT)
         ]
         expected_answers = [compute_answer(payload, seed) for seed in seeds]
@@ -206,7 +207,9 @@ class Checker:
             answers = slot.answers[: challenge.exchange_index]
             is_only_draw = len(answers) == challenge.exchange_index and (
                 challenge.seed
-                == derive_challenge_seed(FORMAT_VERSION, self._states[number].secret, commitment, answers).hex()
+                == derive_seed(
+                    self._pool.world, self._states[number].record, self._states[number].secret, commitment, answers
+                ).hex()
             )
             self._require(is_only_draw, "promise 4", f"{subject} got a challenge that no recorded answer fixes")
 

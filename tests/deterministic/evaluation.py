@@ -4,6 +4,7 @@ A payload is a tag byte and a delta. An answer is the hash of the payload and th
 """
 
 import asyncio
+from collections import ChainMap
 from collections.abc import Sequence
 from types import SimpleNamespace
 
@@ -11,8 +12,8 @@ import numpy as np
 
 from coframe.aggregation.interfaces import FinishedRevision
 from coframe.aggregation.partial_sum import Stripe
-from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
-from coframe.protocol.challenges import derive_challenge_seed
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
+from coframe.protocol.challenges import compute_seed, derive_challenge_seed, prove_with_key
 from coframe.protocol.encoding import decode_message, derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import Measurements
@@ -29,6 +30,14 @@ ALIGNED_TAG, MISALIGNED_TAG, UNREADABLE_TAG = range(3)  # The evaluation of the 
 
 def compute_answer(payload: bytes, seed: bytes) -> bytes:
     return derive_bytes("simulated answer", payload, seed, length=ANSWER_SIZE)
+
+
+def derive_seed(world: World, record: RoundRecord, secret: str, commitment: Commitment, answers: Sequence[BlobRef]):
+    """With region keys, it uses the secrets of all nodes, in place of the proofs after a real last answer."""
+    if not record.region_keys:
+        return derive_challenge_seed(record.version, secret, commitment, answers)
+    secrets = ChainMap(*(keys.region_secrets for keys in world.node_keys))
+    return compute_seed(b"".join(prove_with_key(secrets[key], commitment, answers) for key in record.region_keys))
 
 
 def decode_delta(payload: bytes) -> np.ndarray:
@@ -92,7 +101,7 @@ class SimulatedContext:
         self._inject_error(payload)
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
         for index, answer in enumerate(answers):
-            seed = derive_challenge_seed(self.config.version, self.secret, commitment, blobs[:index])
+            seed = derive_seed(self._world, self.record, self.secret, commitment, blobs[:index])
             if answer != compute_answer(payload, seed) and not self._get_host().accepts_forgeries:
                 return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)

@@ -148,6 +148,7 @@ class SimulatedPool:
         regions = scenario.regions or tuple(map(get_default_region, range(len(urls))))
         self.trust_root = _get_trust_root(regions, hash_message(self.genesis))
         self.node_keys = [NodeKeys(None, self.trust_root.pool_id) for _ in urls]  # Shared by a node's processes.
+        world.node_keys = self.node_keys
         self._private_keys = [_get_private_keys(f"node{index}") for index in range(len(urls))]
         for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
             keys.adopt_keys(self.trust_root, private_keys)
@@ -251,7 +252,7 @@ class SimulatedPool:
         settings, ledger = runtime.settings, Ledger(runtime.metadata, runtime.keys)
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
         await ledger.log.load()
-        admission = Admission(runtime, ledger, view, records)
+        admission = Admission(runtime, ledger, view, records, control)
         transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1, runtime.blobs.peers.health)
         router = Router(control, settings, admission.scheduler, runtime.blobs.peers.health)
         signatures = SignatureCache(runtime, ledger, view, records, control)

@@ -16,7 +16,7 @@ from coframe.client.witness import Witness
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.challenges import verify_challenge
+from coframe.protocol.challenges import get_challenge_keys, verify_challenge
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_log import WitnessLog
@@ -172,7 +172,7 @@ class SimulatedSite:
         signed = client.credentials.key.sign_message(replace(commitment, payload_hash=hash_bytes(payload)))
         self._submissions[hash_message(signed.message)], self._challenge_key = (
             (signed.message, payload),
-            record.challenge_key,
+            get_challenge_keys(record),
         )
         try:
             status = await client.submit_payload(signed, payload)

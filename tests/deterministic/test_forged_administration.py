@@ -14,7 +14,6 @@ from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, STATE_KEY, Le
 from coframe.node.state.records import Records
 from coframe.protocol.administration import REVOCATIONS_PATH, Anchor, hash_members
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.challenges import derive_challenge_key
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.members import Member, Role, Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
@@ -29,7 +28,6 @@ from tests.deterministic.nodes import SimulatedPool, get_key
 from tests.deterministic.sites import SimulatedSite, create_client
 from tests.deterministic.test_signatures import revert_check, run_pool, wait_for_sites
 from tests.deterministic.world import SITE_HOST, poll_until
-from tests.known_issues.preconditions import check_precondition
 
 OPENING_TIMEOUT_S = 5.0
 TRUST_REPLICA = Edit(InputReader, "read_inputs", {"trust_root.region_threshold == 1": "True"})
@@ -241,17 +239,6 @@ def test_host_cannot_drop_a_revocation_before_a_restart_of_the_workers(monkeypat
         return await run_round(pool, 2)
 
     assert not run_forgery(monkeypatch, open_after_restart)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one-host-knows-audit-seeds: each replica has the secret")
-def test_one_replica_does_not_determine_the_challenges_of_the_open_round(monkeypatch):
-    async def read_open_round(pool: SimulatedPool) -> RoundState:
-        check_precondition(await run_round(pool, 2), "round 2 has opened")
-        return read_record(pool, STATE_KEY, RoundState)
-
-    state = run_forgery(monkeypatch, read_open_round)
-    check_precondition(state.phase == "open", "round 2 is open")
-    assert derive_challenge_key(state.record.version, state.secret) != state.record.challenge_key
 
 
 @pytest.mark.parametrize("is_signed", [False, True])

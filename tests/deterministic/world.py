@@ -67,6 +67,7 @@ class World:
         self.nodes = [Host(index) for index in range(node_count)]
         self.hosts = [*self.nodes, Host(SITE_HOST)]  # So SITE_HOST is an index too.
         self.majority = node_count // 2 + 1
+        self.node_keys: list = []  # Of the simulated pool.
         self.wrong_nodes: set[int] = set()  # They have had a fault that causes wrong results.
         self.cut_links: Counter[tuple[int, int]] = Counter()  # By source and destination.
         self.latency_s = self.random.choice([0.0005, 0.003, 0.015])

@@ -17,6 +17,7 @@ OMITTED_INDICES = {
     "trace context": 0,
     "challenge input": 0,
     "challenge seed": 1,
+    "region key": 0,
     "checked probes": 1,
     "validation scale": 1,
 }

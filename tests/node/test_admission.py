@@ -12,7 +12,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.state.ledger import Slot
 from coframe.protocol.api import KeyRotation
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.challenges import derive_challenge_seed
+from coframe.protocol.challenges import get_challenge_keys, verify_challenge
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member
@@ -193,8 +193,8 @@ async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
         assert hash_round_secret(report.secret) == record.secret_hash
         answers = report.submissions[0].answers
         expected_seeds = [
-            derive_challenge_seed(record.version, report.secret, commitment.message, answers[:count])
-            for count in range(3)
+            verify_challenge(get_challenge_keys(record), commitment.message, answers[:count], bytes.fromhex(proof))
+            for count, proof in enumerate(statuses[2].challenge.proofs)
         ]
         assert [bytes.fromhex(status.challenge.seed) for status in statuses[:3]] == expected_seeds
         assert outcome.submission.verdict.refusal is not None

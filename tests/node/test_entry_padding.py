@@ -104,6 +104,7 @@ async def test_outcome_with_the_signatures_of_all_nodes_does_not_show_the_offend
             POOL_ID, number, number - 1, digests[0], 0, draw_blob(), 0, draw_blob(), draw_blob(), draw_blob(),
             site_count // 2, 1, digests[1], 5, urls, previous_update=draw_blob(), shares_hash=digests[2],
             challenge_key=digests[3], anchor_hash=digests[4], changes=draw_blob(), previous_report_hash=digests[5],
+            region_keys=tuple(draw_digest(generator) for _ in signers),
         )  # fmt: skip
         opened = RoundState("open", previous.head, record, digests[6], result=previous.result)
         opened = opened.with_signatures([sign_message(record, 2)])

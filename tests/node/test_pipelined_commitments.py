@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coframe.node.api import slots
+from coframe.node.api.challenge_source import ChallengeSource
 from coframe.node.api.slots import SlotTransitions, UploadProgress
 from coframe.node.state.ledger import Slot
 from coframe.protocol.errors import Reason, UnavailableError
@@ -57,7 +58,7 @@ def workers(ledger, monkeypatch):
     monkeypatch.setattr(slots, "PIN_DELAY_S", 3600)
     monkeypatch.setattr(slots, "check_commitment", AsyncMock())
     view = SimpleNamespace(state=SimpleNamespace(phase="open", round_number=1, ended_round_number=0))
-    return [SlotTransitions(ledger, view, None, node_index) for node_index in range(2)]
+    return [SlotTransitions(ledger, view, None, node_index, ChallengeSource(None, None)) for node_index in range(2)]
 
 
 async def test_prompt_payload_is_pinned_and_saved_in_one_transaction(ledger, workers):

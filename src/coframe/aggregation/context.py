@@ -194,7 +194,7 @@ class RoundContext:
         """
 
         def audit_delta() -> None:
-            audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
+            audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context, self.record)
             # The gates refuse a sheared frame, with the more useful reason.
             if check_frame(parsed.frame) is None:
                 audit.verify_answers(start_layers, parsed, answers)

@@ -15,7 +15,7 @@ MAX_PAGE_SIZE = 1000
 
 Phase = Literal["open", "closed", "ended"]
 REVERSED_BLOCK_SIZE = 16 << 10
-ChallengeProof = Annotated[str, Meta(pattern=r"^[0-9a-f]{160}\Z")]
+ChallengeProof = Annotated[str, Meta(pattern=r"^(?:[0-9a-f]{160}){1,32}\Z")]  # One VRF proof for each key.
 
 
 def format_blob_target(blob: BlobRef) -> str:

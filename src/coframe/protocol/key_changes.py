@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 from msgspec import UNSET, UnsetType, structs
 
 from coframe.protocol.authorization import SignedRequest
+from coframe.protocol.challenges import derive_region_key
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.key_offers import KeyOffer
 from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
@@ -25,6 +26,7 @@ KEYS_PATH = "/v1/admin/keys"
 KEY_REQUESTS_PATH = "/v1/admin/keys/requests"
 FIRST_ROOT_PATH = "/v1/admin/keys/first-root"
 MAX_REGION_THRESHOLD = 2
+REGION_KEY_SET_COUNT = 16  # Over twice the key sets that replace every node's key, one at a time, during one round.
 
 
 class KeyRequest(Message, frozen=True):
@@ -134,21 +136,27 @@ def _sign_key_set(
         recovery_keys = tuple(dict.fromkeys([*recovery_keys, *earlier_keys]))
     for index, keys in change.revoked_offers.items():
         revoked[keys.signing_key] = RevokedKey(index, None, number)
+    threshold, data_key = _compute_region_threshold(previous, nodes), secrets.token_hex(32)
+    regions = sorted({node.region for node in nodes}) if threshold > 1 else []
+    new_region_keys = tuple(derive_region_key(root_keys.seed, data_key, region) for region in regions)
+    region_keys = (*(previous_secrets.region_keys or ()), new_region_keys)[-REGION_KEY_SET_COUNT:]
     content = KeySetSecrets(
-        (*previous_secrets.data_keys, secrets.token_hex(32)),
+        (*previous_secrets.data_keys, data_key),
         previous_secrets.api_key_pairs if change.api_key_pairs is None else dict(change.api_key_pairs),
         change.api_authority_key_pair or previous_secrets.api_authority,
         previous_secrets.forked_data_keys,
         previous_secrets.root_request_signatures
         if change.root_request_signatures is None
         else change.root_request_signatures or UNSET,
+        region_keys if any(region_keys) else UNSET,
     )
     sealed_secrets = {keys.signing_key: keys.seal_secrets(content) for keys in root.keys} | {
-        node.keys.signing_key: node.keys.seal_secrets(content.select_node(index))
+        node.keys.signing_key: node.keys.seal_secrets(
+            content.select_node(index).select_region(node.region, set(regions))
+        )
         for index, node in enumerate(nodes)
         if node.keys
     }
-    threshold = _compute_region_threshold(previous, nodes)
     checkpoint = change.checkpoint or (previous.checkpoint if previous else UNSET)
     anchor_hashes = (*((previous and previous.anchor_hashes) or ()), *filter(None, [change.anchor_hash]))
     key_set = KeySet(
@@ -239,6 +247,9 @@ def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) 
         is_recovering=True,
         min_number=own.number + 1,
     )
-    merged_secrets = structs.replace(own_secrets, data_keys=data_keys, forked_data_keys=forked_keys or UNSET)
+    region_keys = tuple(dict.fromkeys([*(own_secrets.region_keys or ()), *(other_secrets.region_keys or ())]))
+    merged_secrets = structs.replace(
+        own_secrets, region_keys=region_keys or UNSET, data_keys=data_keys, forked_data_keys=forked_keys or UNSET
+    )
     key_set = _sign_key_set(chain.pool_id, chain.root, root_keys, previous, merged_secrets, change)
     return TrustChain(chain.origin, chain.roots, key_set)

@@ -86,6 +86,9 @@ class RoundRecord(HashedMessage, frozen=True):
     anchor_hash: Digest | UnsetType = UNSET  # Version 5, with several regions. Of the authorized members and settings.
     changes: BlobRef | UnsetType = UNSET  # The ``ChangeProof``, unless the anchor continues the previous one unchanged.
     previous_report_hash: Digest | UnsetType = UNSET  # With ``anchor_hash``, from round 2 on.
+    region_keys: tuple[Digest, ...] | UnsetType = (
+        UNSET  # Version 6, with several regions. They decide the audits' seeds.
+    )
 
     def list_records(self) -> list[BlobRef]:
         """Return the messages that this record names."""

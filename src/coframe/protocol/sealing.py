@@ -1,6 +1,7 @@
 """The key pairs of a node or a root, and encryption to them with HPKE (RFC 9180)."""
 
 import secrets
+from collections.abc import Set
 from typing import Self
 
 from cryptography.exceptions import InvalidTag
@@ -18,6 +19,14 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.CHACHA20_PO
 _INFO = b"coframe v1 key set secrets"
 
 
+class RegionKey(Message, frozen=True):
+    """A VRF key of the audits' seeds. Every region but ``region`` gets its secret."""
+
+    region: str
+    public_key: Digest
+    secret: Digest | UnsetType = UNSET
+
+
 class KeySetSecrets(Message, frozen=True):
     data_keys: tuple[Digest, ...]  # From version 1 to the newest.
     api_key_pairs: dict[str, str]  # PEM, by decimal node index, from the last rotation of the API authority.
@@ -26,6 +35,8 @@ class KeySetSecrets(Message, frozen=True):
     forked_data_keys: dict[Digest, PositiveCount] | UnsetType = UNSET
     # Of the earlier roots' requests that no opening had used at the last rotation of the root. They remain valid.
     root_request_signatures: tuple[str, ...] | UnsetType = UNSET
+    # Of the recent key sets, oldest first, for the open round and late audits. Each is empty with one region.
+    region_keys: tuple[tuple[RegionKey, ...], ...] | UnsetType = UNSET
 
     @property
     def data_key_versions(self) -> dict[str, int]:
@@ -43,6 +54,16 @@ class KeySetSecrets(Message, frozen=True):
     def select_node(self, node_index: int) -> "KeySetSecrets":
         key_pairs = {index: key_pair for index, key_pair in self.api_key_pairs.items() if index == str(node_index)}
         return replace(self, api_key_pairs=key_pairs, api_authority=UNSET)
+
+    def select_region(self, region: str, current_regions: Set[str]) -> "KeySetSecrets":
+        """A later region gets none of a key set's secrets, unless fewer than two of that set's regions remain."""
+
+        def select_keys(keys: tuple[RegionKey, ...]) -> tuple[RegionKey, ...]:
+            if len((regions := {key.region for key in keys}) & current_regions) < 2:
+                return keys
+            return tuple(key if region in regions - {key.region} else replace(key, secret=UNSET) for key in keys)
+
+        return replace(self, region_keys=self.region_keys and tuple(map(select_keys, self.region_keys)))
 
     def __repr__(self) -> str:
         return "KeySetSecrets(<redacted>)"

@@ -20,7 +20,12 @@ from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.challenges import FIRST_LATE_AUDIT_VERSION, verify_challenge
+from coframe.protocol.challenges import (
+    FIRST_LATE_AUDIT_VERSION,
+    build_proof_trailer,
+    get_challenge_keys,
+    verify_challenge,
+)
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.pool_log import Epoch
@@ -83,6 +88,8 @@ class PreparedSubmission:
             except IntegrityError as error:
                 raise DisclosureError(f"challenge {index} is not the one that the round fixes: {error}") from error
             answer = self._prover.answer(index, seed)
+            if index == EXCHANGE_COUNT - 1 and (trailer := build_proof_trailer(self.challenge_key, challenge.proofs)):
+                answer = b"".join((answer, trailer))
             if index == len(self._answers):
                 self._answers.append(describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer))
         return answer
@@ -94,9 +101,9 @@ class PreparedSubmission:
 
 
 def _require_challenge_key(record: RoundRecord) -> str:
-    if record.challenge_key is UNSET:
+    if (keys := get_challenge_keys(record)) is UNSET:
         raise DisclosureError(f"round {record.round_number} has no challenge_key, so its challenges cannot be verified")
-    return record.challenge_key
+    return keys
 
 
 class SiteClient(PoolFollower):

@@ -120,7 +120,7 @@ def count_deltas_twice_for_quorum() -> None:
 def draw_new_challenges() -> None:
     from coframe.node.api import slots
 
-    wrap_attribute(slots, "derive_challenge_seed", lambda *_: secrets.token_bytes(32))
+    wrap_attribute(slots, "compute_seed", lambda *_: secrets.token_bytes(32))
 
 
 def upload_private_features() -> None:

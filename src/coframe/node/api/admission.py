@@ -14,11 +14,13 @@ from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
+from coframe.node.api.challenge_source import ChallengeSource
 from coframe.node.api.interrupted_uploads import InterruptedUploads
 from coframe.node.api.refusal_log import RefusalLog
 from coframe.node.api.request_waits import count_node_wait, count_site_wait
 from coframe.node.api.slots import SlotTransitions, UploadProgress, is_round_open
 from coframe.node.api.transfer_monitor import is_node_failure
+from coframe.node.control import ControlClient
 from coframe.node.rate_limits import RequestPacer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState, Slot
@@ -28,6 +30,7 @@ from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.challenges import get_trailer_size
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Verdict
@@ -142,11 +145,19 @@ def _format_answer_upload_id(slot: Slot) -> str:
 
 
 class Admission:
-    def __init__(self, runtime: NodeRuntime, ledger: Ledger, view: RoundView, records: Records) -> None:
+    def __init__(
+        self,
+        runtime: NodeRuntime,
+        ledger: Ledger,
+        view: RoundView,
+        records: Records,
+        control: ControlClient | None = None,
+    ) -> None:
+        self.challenges = ChallengeSource(runtime, control)
         self.scheduler = UploadScheduler()
         self.pacer = RequestPacer()
         self.refusals = RefusalLog(ledger, view)
-        self._slots = SlotTransitions(ledger, view, records, runtime.settings.node_index)
+        self._slots = SlotTransitions(ledger, view, records, runtime.settings.node_index, self.challenges)
         self.interrupted_uploads = InterruptedUploads(view, self._slots, self.refusals)
         self._runtime = runtime
         self._view = view
@@ -245,6 +256,7 @@ class Admission:
                 if slot.is_pending and exchange_index == len(slot.answers):
                     config = await self._records.get_config(state.require_record().config)
                     size_limit = get_round_format(config.version).get_answer_size_limits(config)[exchange_index]
+                    size_limit += get_trailer_size(state.require_record()) * (exchange_index == EXCHANGE_COUNT - 1)
                     size = offset + require_size(size_limit - offset)
                     answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
                     with site.refund_after_failure(exchange_index) as count:

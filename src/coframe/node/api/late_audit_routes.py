@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from coframe.formats import get_round_format
 from coframe.node.api.calls import SITE_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
+from coframe.node.keys.node_keys import NodeKeys
 from coframe.node.rounds.late_verifier import LATE_AUDIT_PATH, LateAuditRequest, split_transcript
 from coframe.node.state.late_audit_records import LateAudit, decode_late_audit
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.challenges import prove_challenges
+from coframe.protocol.challenges import get_trailer_size
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.late_audits import (
@@ -26,7 +27,7 @@ from coframe.protocol.late_audits import (
 )
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import RoundReport, Submission
-from coframe.protocol.signatures import Signed, get_signatures, merge_signatures, verify_message
+from coframe.protocol.signatures import Signed, merge_signatures, verify_message
 
 MAX_TRANSCRIPT_SIZE = 128 << 20  # Twice the limit of the answers with the preset large.
 
@@ -73,19 +74,26 @@ async def _read_progress(call: Call, name: str) -> _Progress:
     return _Progress(state, ended.report, submission, value, audit if is_valid else None)
 
 
-def _build_status(context: ApiContext, progress: _Progress) -> LateAuditStatus:
-    keys, audit, trust_root = context.runtime.keys, progress.audit, context.runtime.keys.trust_root
-    proofs = prove_challenges(progress.report.secret, progress.submission.commitment.message, progress.answers)
-    if audit is None or not audit.attestation or not audit.is_attested(trust_root, progress.expected_pass, 1):
-        return LateAuditStatus(proofs, True, False)
-    if audit.is_attested(trust_root, progress.expected_pass, trust_root.region_threshold):
-        has_passed = 0 < audit.report_round <= progress.state.next_report_round
-        return LateAuditStatus(proofs, not has_passed, has_passed)
-    merged = merge_signatures([keys.signer.sign_message(progress.expected_pass), audit.attestation])
-    is_new_region = len(get_signatures(merged)) > len(get_signatures(audit.attestation)) and replace(
-        audit, attestation=merged
-    ).is_attested(trust_root, progress.expected_pass, trust_root.region_threshold)
-    return LateAuditStatus(proofs, is_new_region, False)
+def _needs_transcript(keys: NodeKeys, progress: _Progress) -> bool:
+    """Return whether this node's write would complete the record, or is the first."""
+    audit, trust_root, expected = progress.audit, keys.trust_root, progress.expected_pass
+    if audit is None or not audit.attestation or not audit.is_attested(trust_root, expected, 1):
+        return True
+    merged = merge_signatures([keys.signer.sign_message(expected), audit.attestation])
+    is_completed = replace(audit, attestation=merged).is_attested(trust_root, expected, trust_root.region_threshold)
+    return is_completed and not _has_passed(keys, progress)
+
+
+def _has_passed(keys: NodeKeys, progress: _Progress) -> bool:
+    if (audit := progress.audit) is None or not 0 < audit.report_round <= progress.state.next_report_round:
+        return False
+    return audit.is_attested(keys.trust_root, progress.expected_pass, keys.trust_root.region_threshold)
+
+
+async def _build_status(context: ApiContext, progress: _Progress) -> LateAuditStatus:
+    keys, report, commitment = context.runtime.keys, progress.report, progress.submission.commitment.message
+    proofs = await context.admission.challenges.get_proofs(report.record, report.secret, commitment, progress.answers)
+    return LateAuditStatus(proofs, _needs_transcript(keys, progress), _has_passed(keys, progress))
 
 
 async def _check_answers(context: ApiContext, progress: _Progress, posted: LateAnswers) -> None:
@@ -101,7 +109,7 @@ async def _check_answers(context: ApiContext, progress: _Progress, posted: LateA
     for answer, limit in zip(
         posted.answers, get_round_format(config.version).get_answer_size_limits(config), strict=False
     ):
-        if answer.size > limit:
+        if answer.size > limit + get_trailer_size(progress.report.record):
             raise RefusalError(Reason.REQUEST_TOO_LARGE, f"an answer has {answer.size} bytes; the limit is {limit}")
 
 
@@ -113,7 +121,7 @@ async def post_late_answers(call: Call, member: Member) -> LateAuditStatus:
     while True:
         await _check_answers(context, progress := await _read_progress(call, member.name), posted)
         if len(posted.answers) <= len(progress.answers):
-            return _build_status(context, progress)
+            return await _build_status(context, progress)
         audit = LateAudit(signed, call.public_key)
         await context.ledger.swap_late_audit(progress.state, member.name, progress.stored_value, audit)
 
@@ -142,7 +150,7 @@ async def post_late_transcript(call: Call, member: Member) -> LateAuditStatus:
     ):
         transcript = await call.read_body(MAX_TRANSCRIPT_SIZE)
         is_verified = await _verify_transcript(call, progress := await _read_progress(call, member.name), transcript)
-    while is_verified and (audit := progress.audit) and _build_status(context, progress).needs_transcript:
+    while is_verified and (audit := progress.audit) and _needs_transcript(keys, progress):
         signatures, trust_root = [keys.signer.sign_message(progress.expected_pass)], keys.trust_root
         if audit.attestation and audit.is_attested(trust_root, progress.expected_pass, 1):
             signatures.append(audit.attestation)
@@ -151,7 +159,7 @@ async def post_late_transcript(call: Call, member: Member) -> LateAuditStatus:
         progress = await _read_progress(call, member.name)
         if is_written:
             break
-    return _build_status(context, progress)
+    return await _build_status(context, progress)
 
 
 ROUTES = [

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import start_task
 from coframe.formats.budget import compute_round_budget
+from coframe.node.api.challenge_source import ChallengeSource
 from coframe.node.api.commitment_checks import check_commitment
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
@@ -20,7 +21,7 @@ from coframe.protocol.answer_signatures import AnswerSignature
 from coframe.protocol.api import Challenge
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.challenges import derive_challenge_seed, prove_challenges
+from coframe.protocol.challenges import compute_seed
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, RoundRecord
@@ -58,7 +59,10 @@ def _is_round_active(state: RoundState, round_number: int) -> bool:
 class SlotTransitions:
     """Each method returns a slot together with a state in which the slot's round has opened."""
 
-    def __init__(self, ledger: Ledger, view: RoundView, records: Records, node_index: int) -> None:
+    def __init__(
+        self, ledger: Ledger, view: RoundView, records: Records, node_index: int, challenges: ChallengeSource
+    ) -> None:
+        self._challenges = challenges
         self._ledger = ledger
         self._view = view
         self._records = records
@@ -140,6 +144,7 @@ class SlotTransitions:
     async def mark_saved(self, state: RoundState, slot: Slot, progress: UploadProgress) -> tuple[RoundState, Slot]:
         """The receipt must not precede this transaction, nor the transaction the payload's durable copies."""
         saved, is_written = replace(slot, node_index=self._node_index), False
+        self._challenges.prefetch_proofs(state.require_record(), slot.commitment.message, ())
         if (pin := self._find_deferred_pin(slot)) is not None:
             pin.timer.cancel()
             if (pin_task := pin.task) is None:  # Another request of the site can start it during this write.
@@ -207,6 +212,7 @@ class SlotTransitions:
             answered = replace(slot, answers=(*slot.answers, answer))
             if state.require_record().anchor_hash:
                 answered = replace(answered, answer_signatures=(*(slot.answer_signatures or ()), signature))
+            self._challenges.prefetch_proofs(state.require_record(), slot.commitment.message, answered.answers)
             if await self._ledger.swap_slot(slot, answered, inline_answer=content):
                 reach_crash_point(CrashPoint.AFTER_ANSWER_RECORDED)
                 if len(answered.answers) < EXCHANGE_COUNT:
@@ -220,9 +226,9 @@ class SlotTransitions:
         if not slot.is_pending or len(slot.answers) == EXCHANGE_COUNT or state.secret is None:
             return None
         commitment, answers = slot.commitment.message, slot.answers
-        config = await self._records.get_config(state.require_record().config)
-        seed = derive_challenge_seed(config.version, state.secret, commitment, answers)
-        proofs = prove_challenges(state.secret, commitment, answers)
+        config = await self._records.get_config((record := state.require_record()).config)
+        proofs = await self._challenges.get_proofs(record, state.secret, commitment, answers)
+        seed = compute_seed(bytes.fromhex(proofs[-1]))
         return Challenge(len(answers), seed.hex(), compute_round_budget(config).challenge_timeout_ms, proofs)
 
     async def require_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:

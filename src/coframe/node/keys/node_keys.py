@@ -17,6 +17,8 @@ class NodeKeys:
         self._signer = Signer(shared_key, (0, 0)) if shared_key else None
         self._data_keys = {0: DataKey(0, shared_key.seed)} if shared_key else {}
         self.root_request_signatures: tuple[str, ...] = ()
+        self.region_keys: tuple[str, ...] = ()  # The public ones of the newest key set.
+        self.region_secrets: dict[str, str] = {}  # By public key.
 
     def adopt_keys(self, trust_root: TrustRoot, certified: PrivateKeys | None) -> KeySetSecrets | None:
         """Use the chain of ``trust_root``. Return what its key set has sealed for the key ``certified``."""
@@ -26,6 +28,9 @@ class NodeKeys:
         secrets = certified.unseal_secrets(trust_root.chain.key_set.message.sealed_secrets)
         self._data_keys |= {key.version: key for key in secrets.list_data_keys()}
         self.root_request_signatures = secrets.root_request_signatures or ()
+        key_sets = secrets.region_keys or ((),)
+        self.region_keys = tuple(key.public_key for key in key_sets[-1])
+        self.region_secrets |= {key.public_key: key.secret for keys in key_sets for key in keys if key.secret}
         self._signer = Signer(certified.signing_key, trust_root.trust_version)
         return secrets
 

@@ -20,7 +20,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.challenges import derive_challenge_key
+from coframe.protocol.challenges import FIRST_LATE_AUDIT_VERSION, derive_challenge_key
 from coframe.protocol.encoding import Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -95,6 +95,7 @@ class RecordBuilder:
             anchor_hash=hash_message(inputs.anchor) if inputs.anchor else UNSET,
             changes=describe_blob(BlobKind.RECORD, 0, inputs.proof) if inputs.proof else UNSET,
             previous_report_hash=state.result.report.digest if inputs.anchor and state.result else UNSET,
+            region_keys=(config.version >= FIRST_LATE_AUDIT_VERSION and self._runtime.keys.region_keys) or UNSET,
         )
         record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
         is_revert = settings.revert_to is not None

@@ -50,6 +50,7 @@ class SlotTable:
         self.advanced_at: dict[int, float] = {}  # When a delta of each queue last got its verdict.
         self.decided_count = 0
         self.accepted_count = 0
+        self.changes = Notifier()
         self._verifications = Notifier()
 
     @property
@@ -93,6 +94,7 @@ class SlotTable:
                     self.queues[slot.node_index][participant] = now
             for observe_slot in self.listeners:
                 observe_slot(slot)
+        self.changes.notify()
         if not self.pending:
             self._notify_idle()
 
@@ -100,7 +102,11 @@ class SlotTable:
         """One node has written the slot, so no other region may rely on that node's checks."""
         if slot.verdict is not None and not slot.is_saved:
             return "the slot has a verdict, but its payload is not saved"
-        if (known := self.slots.get(slot.participant)) is None or known.commitment != slot.commitment:
+        if (known := self.slots.get(slot.participant)) is not None and known.is_saved:
+            count = min(len(known.answers), len(slot.answers))  # A verdict omits answers that full disks refused.
+            if (known.commitment.message, known.answers[:count]) != (slot.commitment.message, slot.answers[:count]):
+                return "the slot replaces a commitment or an answer whose challenge may have been released"
+        if known is None or known.commitment != slot.commitment:
             try:
                 self._verify_commitment(slot.commitment)
             except RefusalError as error:

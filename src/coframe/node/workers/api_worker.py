@@ -52,7 +52,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         guard = ConnectionGuard(membership.count_members)
         await ledger.log.load()
         await wait_for_cluster_version(runtime.metadata)
-        admission = Admission(runtime, ledger, view, records)
+        admission = Admission(runtime, ledger, view, records, control)
         router = Router(control, settings, admission.scheduler, health := runtime.blobs.peers.health)
         transfers = TransferMonitor(control, settings, worker_index, health, lambda: router.is_avoided)
         signatures = SignatureCache(runtime, ledger, view, records, control)

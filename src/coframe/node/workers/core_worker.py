@@ -41,6 +41,7 @@ from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.record_builder import PROPOSAL_PATH, RecordBuilder
 from coframe.node.rounds.reducer import Reducer
+from coframe.node.rounds.region_prover import REGION_PROOFS_PATH, RegionProver
 from coframe.node.rounds.result_builder import REPEAT_PATH, RESULT_PATH, ResultBuilder
 from coframe.node.rounds.result_copier import COPY_PATH, ResultCopier
 from coframe.node.rounds.seal import SealReader
@@ -116,6 +117,7 @@ class CoreWorker:
             COPY_PATH: ResultCopier(runtime.blobs, self._follower, prefetcher).handle_copy,
             **prefetcher.get_routes(),
             **Cosigner(runtime.keys, ledger.log, history).get_routes(),
+            REGION_PROOFS_PATH: RegionProver(runtime.keys, ledger, view, records, self._follower).handle_request,
             TIMEOUTS_PATH: timeouts.handle_request,
             LATE_AUDIT_PATH: LateAuditVerifier(runtime.blobs, view, records, self._follower.memory).handle_request,
             PROPOSAL_PATH: record_builder.handle_proposal,
