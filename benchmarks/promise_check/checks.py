@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator
 
 from blake3 import blake3
 
+from coframe.protocol.errors import IntegrityError
+
 from .formats import (
     Json,
     apply_update,

@@ -687,6 +687,29 @@ class Script(RecoverySchedule):
             if await draw_challenge(2) != seed:
                 raise SecondDrawError
 
+    async def answer_twice_across_a_rollback(self) -> None:
+        await Process("site0", SITE_HOST).start_task(self._answer_twice())
+
+    async def _answer_twice(self) -> None:
+        """The disks have the saved delta and no answer, as after a plain restart just after its receipt."""
+
+        async def draw_second_challenge(answer: bytes) -> str | None:
+            challenge = (await client.send_answer(record.round_number, 0, answer)).challenge
+            return challenge and challenge.seed
+
+        client, payload = create_client(self._pool, "site0"), bytes([ALIGNED_TAG] + [1] * WEIGHT_COUNT)
+        await self._run_witnesses()
+        record = (await client.get_round(0, LONG_POLL_MS)).record.message
+        fields = record.round_number, hash_message(record), record.parent_revision, "site0"
+        commitment = Commitment(*fields, hash_bytes(payload), len(payload), ZERO_DIGEST)
+        await client.submit_payload(client.credentials.key.sign_message(commitment), payload)
+        snapshot, seed = take_snapshot(self._pool), await draw_second_challenge(b"first")
+        self.restart_nodes(DiskLoss.ROLLBACK, snapshot)
+        await self._start_command(self._wait_for_service)
+        with suppress(RefusalError):
+            if await draw_second_challenge(b"second") not in (None, seed):
+                raise SecondDrawError
+
 
 def run_script(
     steps: Callable[[Script], Awaitable[None]], node_count: int = 1, quorum: int = 1, site_count: int = 0
@@ -873,8 +896,9 @@ def test_site_takes_part_after_a_recovery_has_abandoned_its_key_rotation():
 
 
 @pytest.mark.xfail(strict=True, raises=SecondDrawError, reason="second-challenge-after-rollback: a lost slot is reused")
-def test_rollback_gives_a_forger_no_second_challenge():
-    run_script(Script.commit_twice_across_a_rollback)
+@pytest.mark.parametrize("steps", [Script.commit_twice_across_a_rollback, Script.answer_twice_across_a_rollback])
+def test_rollback_gives_a_forger_no_second_challenge(steps):
+    run_script(steps)
 
 
 @pytest.mark.slow
