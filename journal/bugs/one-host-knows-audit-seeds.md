@@ -1,11 +1,36 @@
-# Open: one host and one site together can pass a forgery in both regions
+# One host and one site together could pass a forgery in both regions
 
 **Found by:** a model reading the project's own records (`known 33` of 0.5.0).
 
 **How it showed.** By reading. A host that knows the seeds lets a site search for a forgery that they miss. Only the gates remain, against promise 7.
 
-**Cause.** The round's secret is in the round state, which every replica has.
+**Cause.** The seeds followed from the round's secret, which every replica has, and every reader of the pool log's content.
 
-**Why it is open.** No fix was built. A seed needs a share from each of two regions. Sites of 0.5.0 verify one VRF proof under the record's key, so the regions would have to compute that proof together, from a key that no node holds and that survives the loss of any region. That is a distributed key generation at each opening, and a round trip between regions for each challenge. Encrypting the secret for the nodes would not help, since the host is a node.
+**Fix.** In format version 6 a seed hashes one VRF output for each [region key](../../docs/formats/version-6.md#region-keys), and each region has every key but its own. So any two regions compute the seed, all pairs compute the same one, and no region can alone.
+Another region proves its part only after its own watch has shown the slot, and keeps the first version of a slot. So a host that rewrites a slot after its draw gets no second one.
 
-**Test.** `tests/deterministic/test_forged_administration.py::test_one_replica_does_not_determine_the_challenges_of_the_open_round`, an expected failure
+| Option | Outcome |
+|---|---|
+| A threshold VRF on Shamir shares | It needs a joint proof or a new proof of equal logarithms, and a key generation that withstands a hostile dealer: new cryptography, for one proof in place of three. |
+| The keys of two named regions | The loss of either would end the round. A choice among pairs would be a second draw. |
+| One key for each region, dealt at each opening | A rotation, a replaced node or a restore would lose the open round's keys, and the pool log would carry them for each node. |
+| **One key for each region, dealt by the root with each key set** | The existing VRF and sealing. The keys survive rotations and restores, and a stolen disk's keys are replaced with its revocation. |
+
+The evaluators and replay cannot compute the seeds, so they need the proofs. In the slot and the report those would add 1.4 kB a delta to etcd, and a further request. The site appends them to its last answer instead.
+In an earlier answer they would be unsafe: a proof's bytes are not unique, so a node could vary that answer's hash, and obtain answers to two seeds.
+
+**Test.** `tests/deterministic/test_region_keys.py` replaces the expected failure. Every real pool of several regions in the suite uses the keys, and `tests/administration/test_late_audit.py` does after a round.
+
+**Cost.** Each of an audit's three challenges needs one request to another region, which overlaps with the slot's write. In the simulator, with five nodes and 35 ms for each message, an answer's request took a median of 247 ms instead of 222 (108 answers each).
+A proof takes 0.30 ms and its check 0.52 ms. With three regions those figures give about 6 ms a delta for the proofs, 4.7 ms for each evaluation, and 720 bytes. It was not timed at full size. No challenge is released without a core worker in a second region.
+
+**What remains.** The holder of the root key knows all keys. A key set that 0.5.0 built has none, so an upgraded pool needs one `pool rotate-node-key`. A host still knows the gates' seed, and can drop a failing delta, which gives its site one free draw a round.
+A node whose watch skips a version of a slot, as after its restart, proves the later one. So a host that rewrites etcd can get one draw of an exchange from each node of the other regions, where it had any number offline.
+
+**Tests that relied on their seed.** The new requests shifted the simulator's random stream, and five cases failed. On other seeds they fail without this change too:
+
+| Test | Failed on the previous code | Cause, and correction |
+|---|---|---|
+| `test_sum_prefetch.py` (3 cases) | 26 of 60 seeds | Its sites take up to 4.5 s of a 3 s timeout. The timeout is now 6 s. |
+| `test_silent_or_wrong_source_delays_neither_the_commit_nor_the_fetch` | 1 of 60 | The run stopped at the commit, with the copy request in flight. It continues for 0.75 s. |
+| `test_import_continues_from_a_node_that_loses_only_its_metadata_quorum` | 2 of 6 | The last site could finish before the import. The sites now train three times as long. |

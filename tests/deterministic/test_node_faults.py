@@ -108,7 +108,11 @@ CASES = {
 
 
 def run_round(
-    world: World, scenario: Scenario, timeout_s: float, run_site: Callable[[SimulatedPool], Coroutine] | None = None
+    world: World,
+    scenario: Scenario,
+    timeout_s: float,
+    run_site: Callable[[SimulatedPool], Coroutine] | None = None,
+    extra_s: float = 0.0,
 ) -> tuple[RoundReport | None, SimulatedPool, Exception | None]:
     """Return the report if the round ends within ``timeout_s``, the pool and the checker's violation."""
     results = []
@@ -120,6 +124,8 @@ def run_round(
         if run_site is not None:
             Process("extra requests", SITE_HOST).start_task(run_site(pool))
         await poll_until(lambda: checker.reports, timeout_s)
+        if extra_s:  # For the requests that are in flight at the commit.
+            await asyncio.sleep(extra_s)
 
     violation = run_scenario(world, scenario, wait_for_report).violation
     checker, pool = results

@@ -1,9 +1,11 @@
 """A region's nodes exchange their sums while the last site answers its audit."""
 
 import asyncio
+import dataclasses
 from contextlib import asynccontextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.node.control import ControlClient
 from coframe.node.rounds import publisher
@@ -27,6 +29,8 @@ from tests.deterministic.world import World
 REGIONS = "aabbc"
 SITE_COUNT = 8
 STRIPE_DELAY_S = 0.8  # Below the time after which the third region is asked.
+# A site computes each answer for up to 0.5 s, and sends it for 1 s.
+SLOW_ANSWER_POLICY = replace(POLICY, challenge_timeout_ms=6000)
 
 
 def run_with_slow_stripes(monkeypatch, world: World, behavior: Behavior = Behavior.HONEST) -> set[int]:
@@ -44,7 +48,7 @@ def run_with_slow_stripes(monkeypatch, world: World, behavior: Behavior = Behavi
 
     monkeypatch.setattr(ControlClient, "open_reply", open_slow_reply)
     behaviors = (*[Behavior.HONEST] * (SITE_COUNT - 2), behavior, behavior)
-    scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, POLICY, behaviors, (), regions=(*REGIONS,))
+    scenario = Scenario("", len(REGIONS), 1, FORMAT_VERSION, SLOW_ANSWER_POLICY, behaviors, (), regions=(*REGIONS,))
     report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
     assert violation is None
     assert report.revision is not None
@@ -92,7 +96,8 @@ def test_node_with_a_right_export_is_named_if_it_stores_a_wrong_result(monkeypat
 def test_node_whose_wrong_result_follows_the_commit_is_named():
     world = create_world(0, REGIONS, [3])
     world.answer_upload_s, world.nodes[3].record_delay_s = 1.0, 0.5
-    assert run_wrong_rounds(world, create_scenario(REGIONS)) == (None, ROUND_COUNT)
+    scenario = dataclasses.replace(create_scenario(REGIONS), policy=SLOW_ANSWER_POLICY)
+    assert run_wrong_rounds(world, scenario) == (None, ROUND_COUNT)
     times = {event.name: event.time_s for event in reversed(world.trace)}
     assert list_named_nodes(world) == [3]
     assert times["state_ended"] < times["wrong_result"]

@@ -225,7 +225,8 @@ def test_import_continues_from_a_node_that_loses_only_its_metadata_quorum(monkey
     monkeypatch.setattr(CheckerSelection, "_get_fitness", get_fitness_beside_slow_region)
     monkeypatch.setattr(Peers, "build_heartbeat", build_without_quorum)
     monkeypatch.setattr(SumTransfer, "_fetch_export", fetch_slowly)
-    _, violation, _ = run_takeover(world, "aabbc", len(BEHAVIORS) + 1)
+    # The last eight sites must outlast the import.
+    _, violation, _ = run_takeover(world, "aabbc", len(BEHAVIORS) + 1, 3 * TRAINING_S)
     assert violation is None
     assert sources[0] == 2
     assert "sum_not_imported" not in (times := get_first_times(world)) and "sum_imported" in times

@@ -38,7 +38,7 @@ def run_slow_round(monkeypatch):
         for node in world.nodes:
             node.record_delay_s = 0.2  # It stands for the validation and the report, which follow the update.
         scenario = Scenario("", 5, 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 4, (), 0.1, regions=(*"aabbc",))
-        report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S)
+        report, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S, extra_s=FETCH_DELAY_S / 2)
         assert violation is None
         fields = {"node": STANDBY_INDEX, "blob": report.revision.update}
         events = [event for event in world.trace if event.fields == fields]

@@ -58,6 +58,7 @@ def workers(ledger, monkeypatch):
     monkeypatch.setattr(slots, "PIN_DELAY_S", 3600)
     monkeypatch.setattr(slots, "check_commitment", AsyncMock())
     view = SimpleNamespace(state=SimpleNamespace(phase="open", round_number=1, ended_round_number=0))
+    view.state.require_record = lambda: SimpleNamespace(region_keys=None)
     return [SlotTransitions(ledger, view, None, node_index, ChallengeSource(None, None)) for node_index in range(2)]
 
 

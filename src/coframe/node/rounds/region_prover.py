@@ -1,7 +1,7 @@
 """Gives another region the part of a challenge that it cannot compute, once this node has seen the challenge's input.
 
-The slot table keeps the first version of each slot that the watch shows, and every node sees the same order of writes.
-So a host that rewrites a slot gets no second draw, from this node or another.
+The slot table keeps the first version of each slot that the watch shows, so a host that rewrites a slot gets no second
+draw from this node. Another node proves a later version only if its watch has skipped the first.
 """
 
 from aiohttp import web
