@@ -8,7 +8,8 @@
 
 **Cause.** `site rotate-key` deleted the previous key once the site itself had stored the entry.
 
-**Fix.** A rotation keeps the last 8 replaced keys in `credentials.previous.json`. A daemon or command whose key is refused repeats the rotation with whichever of them the pool has.
+**Fix.** A rotation keeps the last 8 replaced keys in `credentials.previous.json`. A daemon or command whose key is refused repeats the rotation with whichever of them the pool has, and a new key.
+My first version sent the abandoned key again. The search stalled on that in 2 of 200 schedules: disks that had the rotation still listed its key as used.
 Deleting a key once its successor is final was the first idea, but a discontinuity can abandon a final rotation too. A kept key gives a thief nothing, since the current one is beside it.
 
 **The search had hidden a second bug.** Three of its steps signed a further discontinuity, or reissued the site, if a schedule with a rotation stalled. In those stalls a *recovery* waited for a running site:

@@ -139,8 +139,26 @@ async def complete_key_change(directory: Path, options: ClientOptions | None = N
         return False
     async with _lock_key_change(directory):
         current = load_credentials(directory)
-        previous = [item for item in list_previous_credentials(current) if item.key.seed != current.key.seed]
-        return await _request_rotation(previous, current, options)
+        for previous in list_previous_credentials(current):
+            if previous.key.seed != current.key.seed and await _is_enrolled(previous, options):
+                # The nodes' disks may still list the abandoned key as used.
+                following = _prepare_next_credentials(directory, current.identity, current.name)
+                save_previous_key(directory)
+                await _request_rotation([previous], following, options)
+                await _activate_accepted_key(directory, following, options)
+                return True
+    return False
+
+
+async def _is_enrolled(credentials: Credentials, options: ClientOptions | None) -> bool:
+    try:
+        async with PoolClient(credentials, options) as client:
+            await client.get_member()
+    except RefusalError as error:
+        if error.reason != Reason.UNAUTHENTICATED:
+            raise
+        return False
+    return True
 
 
 async def _complete_interrupted_change(directory: Path, options: ClientOptions | None) -> bool:

@@ -307,16 +307,19 @@ class RecoverySchedule:
         self._checker.revoked_names.clear()
         reinstated_round = self._checker.round_state.round_number + 1
         await poll_until(lambda: all(task.done() for task in self._rotations.values()), ABSENCE_S)
-        previous_keys = {get_key(name).public_key for site in self._sites for name in site.previous_key_names}
-        while any(item.is_active_site and item.public_key in previous_keys for item in await client.list_members()):
-            await asyncio.sleep(1)  # The site repeats its abandoned rotation.
-        stored = {member.name: member.public_key for member in await client.list_members()}
-        keys = {site: get_key(site.key_name).public_key for site in self._sites}
-        # A revoked one does so once it is reinstated.
-        keys |= {
-            site: stored[site.name]
+
+        def list_keys(site: RestartableSite) -> list[str]:
+            return [get_key(name).public_key for name in site.list_key_names()]
+
+        def is_changing(member: Member) -> bool:
+            return member.is_active_site and any(member.public_key in list_keys(site)[1:] for site in self._sites)
+
+        while any(map(is_changing, members := await client.list_members())):
+            await asyncio.sleep(1)  # The site completes or repeats its rotation. A revoked one waits to be reinstated.
+        stored = {member.name: member.public_key for member in members}
+        keys = {
+            site: stored[site.name] if stored.get(site.name) in list_keys(site) else list_keys(site)[0]
             for site in self._sites
-            if stored.get(site.name) in (get_key(name).public_key for name in site.previous_key_names)
         }
         sites = {site.name: site for site, key in keys.items() if stored.get(site.name, key) == key}
         lost_names = sorted({site.name for site in self._sites} - sites.keys())

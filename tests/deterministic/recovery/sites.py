@@ -42,7 +42,7 @@ class RestartableSite:
     def __init__(self, pool: SimulatedPool, checker: RecoveryChecker, name: str, key_name: str = "") -> None:
         self.name = name
         self.key_name = key_name or name  # For ``get_key``.
-        self.previous_key_names: list[str] = []
+        self._previous_key_names: list[str] = []
         self._next_key_name: str | None = None
         self.log_file = SimulatedLogFile()
         self.record: RoundRecord | None = None  # The newest.
@@ -67,32 +67,41 @@ class RestartableSite:
         if self.pending is not None:
             self.pending.is_excused = True
 
-    async def _request_rotation(self, key_names: list[str], key_name: str) -> None:
-        key = get_key(key_name)
-        rotation = key.sign_message(KeyRotation(self._pool.identity.pool_id, self.name, key.public_key))
-        for name in key_names:
-            with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
-                await create_client(self._pool, self.name, name).request("POST", MEMBER_KEY_PATH, object, rotation)
-                return
+    def list_key_names(self) -> list[str]:
+        return [self.key_name, *filter(None, [self._next_key_name]), *self._previous_key_names]
 
     def _list_credentials(self) -> list[Credentials]:
-        names = self.key_name, *filter(None, [self._next_key_name]), *self.previous_key_names
-        return [create_client(self._pool, self.name, name).credentials for name in names]
+        return [create_client(self._pool, self.name, name).credentials for name in self.list_key_names()]
 
-    async def rotate_key(self, key_name: str) -> bool:
-        """As ``coframe site rotate-key`` does, store the log before the new key is activated. False if refused."""
-        self._next_key_name, following = key_name, create_client(self._pool, self.name, key_name)
-        await self._request_rotation([self.key_name], key_name)
+    async def rotate_key(self, key_name: str, enrolled_key_name: str | None = None) -> None:
+        """As ``coframe site rotate-key`` does, store the log before the new key is activated."""
+        self._next_key_name, key = key_name, get_key(key_name)
+        rotation = key.sign_message(KeyRotation(self._pool.identity.pool_id, self.name, key.public_key))
+        with suppress(RefusalError):  # An earlier copy of the request may have replaced the key.
+            client = create_client(self._pool, self.name, enrolled_key_name or self.key_name)
+            await client.request("POST", MEMBER_KEY_PATH, object, rotation)
+        await self._activate_key(key_name)
+
+    async def _activate_key(self, key_name: str) -> None:
         with suppress(RefusalError):
-            await following.get_member()
+            await (following := create_client(self._pool, self.name, key_name)).get_member()
             async with Witness(following, self.log_file) as witness:
                 await witness.synchronize_log()
-            self.previous_key_names.insert(0, self.key_name)
-            self.key_name, self._next_key_name = key_name, None
-            if self._process is not None:
-                self.stop()
-                self.start()
-        return self.key_name == key_name
+            if self._next_key_name == key_name:
+                self._previous_key_names.insert(0, self.key_name)
+                self.key_name, self._next_key_name = key_name, None
+                if self._process is not None:
+                    self.stop()
+                    self.start()
+
+    async def _complete_key_change(self) -> None:
+        if self._next_key_name is not None:
+            await self._activate_key(self._next_key_name)
+        for name in list(self._previous_key_names):
+            with suppress(RefusalError):
+                await create_client(self._pool, self.name, name).get_member()
+                await self.rotate_key(self._next_key_name or f"{self.key_name}+", name)
+                return
 
     async def _run(self) -> None:
         client = create_client(self._pool, self.name, self.key_name)
@@ -137,7 +146,7 @@ class RestartableSite:
                 self._checker.require(error.reason is Reason.UNAUTHENTICATED, "refusal", f"{self.name}: {error}")
                 if self.pending is not None:
                     self.pending.is_excused = True
-                await self._request_rotation(self.previous_key_names, self.key_name)  # As ``complete_key_change``.
+                await self._complete_key_change()
                 await asyncio.sleep(REFUSED_DELAY_S)
 
     async def _run_round(self, client: PoolClient, record: RoundRecord) -> None:

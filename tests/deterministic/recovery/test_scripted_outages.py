@@ -907,6 +907,11 @@ def test_pool_needs_no_adoption_after_two_restores_without_a_round_between_them(
     assert all(run_schedule(seed).violation is None for seed in list_variants(500207020, 40))
 
 
+@pytest.mark.parametrize("seed", [500900033, 500900055])
+def test_site_repeats_a_rotation_whose_key_the_disks_list_as_used(seed):
+    assert run_schedule(seed).violation is None
+
+
 @pytest.mark.parametrize("seed", [500200492, 500212461])
 def test_chain_does_not_go_backward_after_the_last_site_is_revoked(seed):
     assert run_schedule(seed).violation is None
