@@ -45,3 +45,23 @@ On the six real episodes, against pools of 1, 3 and 5 of the others, 97%, 50% an
 
 - Storing a batch only until it has matched was expected to end the frozen buffer. The property test then found 11 of 93 episodes in all of 12 restarted rounds, and 50 in none: once every clip is cached, no refill changed which were the newest.
 - Removing a changed file's clips at once looked simpler than waiting for the rescan. A renamed directory would then empty the buffer and cost a round, so that happens only while a store holds the rescan up.
+
+## The checks after the last fixes
+
+`tests/site/test_log_histories.py` runs random histories under a daemon, requires a receipt in every round, and reads the episodes from the traces. On 0.5.0, its history with named episodes trains on held-out ones.
+
+The six real episodes give the same 1,529 transitions as with 0.5.0, by a hash of their features.
+
+| `python -m benchmarks.sites.large_logs LOGS`, a million episodes | 0.5.0 | Now |
+|---|---|---|
+| `site join` | 11 s | 16 s |
+| First receipt | 152 s | 205 s |
+
+These are single runs on three cores of an overloaded machine, whose load average fell from about 160 during the second column's run to about 90 after the first's. So we also compared CPU times, side by side, on 3,000 episodes:
+
+| CPU time, s | 0.5.0 | Now | With one sort in place of a quantile for each column |
+|---|---|---|---|
+| Opening a batch | 20.1 to 23.9 (five runs) | 25.7, 26.7, 29.2 | 24.4, 25.0 |
+| Decoding 8,000 transitions | 16.5 to 17.9 | 15.9, 18.6, 18.7 | 17.4, 17.8 |
+
+The search for changed copies reads each episode's actions once more. A first receipt needs two batches and 128,000 transitions, which gives about 5% more CPU time than with 0.5.0.

@@ -45,11 +45,18 @@ def _compute_range_widths(columns: Sequence[InputColumn]) -> Values:
     return np.asarray(np.maximum(widths, np.median(widths[widths > 0]) if widths.any() else np.inf))
 
 
+def _compute_magnitudes(values: Values) -> Values:
+    """Return each column's 0.99 quantile of magnitudes. Zeros, as of a robot at rest, say nothing about the unit."""
+    rows = np.sort(np.pad(np.abs(values), ((1, 0), (0, 0))), axis=0)  # The row of zeros serves an empty column.
+    positions = len(rows) - 1 - 0.01 * (np.count_nonzero(rows, axis=0) - 1).clip(min=0)
+    lower, upper = (rows[item(positions).astype(np.intp), np.arange(rows.shape[1])] for item in (np.floor, np.ceil))
+    return np.asarray(lower + (upper - lower) * (positions % 1))
+
+
 def _compare_magnitudes(values: Values, columns: Sequence[InputColumn]) -> tuple[Values, Values, Values]:
     """Return each column's magnitude, the pool's, and their ratio, which is NaN if either is 0."""
     pool_magnitudes = np.array([max(-column.minimum, column.maximum) for column in columns])
-    # Zeros, as of a robot at rest, say nothing about the unit.
-    magnitudes = np.array([np.quantile(row[row > 0], 0.99) if row.any() else 0.0 for row in np.abs(values.T)])
+    magnitudes = _compute_magnitudes(values)
     is_comparable = (magnitudes > 0) & (pool_magnitudes > 0)
     ratios = np.divide(magnitudes, pool_magnitudes, out=np.full(len(columns), np.nan), where=is_comparable)
     return magnitudes, pool_magnitudes, ratios

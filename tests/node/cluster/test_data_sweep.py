@@ -489,13 +489,18 @@ async def restart_without_the_roster(pool: PoolFixture, cluster: LocalCluster, *
     return await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
 
 
-async def test_single_node_rebuilds_the_roster_that_the_open_round_wrote(pool_path):
+@pytest.mark.parametrize("round_number", [1, 2])
+async def test_single_node_rebuilds_the_roster_that_the_open_round_wrote(pool_path, round_number):
+    """Round 2 has the roster that round 1 wrote."""
     async with PoolFixture(pool_path, 1, quorum=2) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
-        await restart_without_the_roster(pool, cluster)
+        if round_number == 2:
+            await pool.run_round(1)
+        status = await restart_without_the_roster(pool, cluster)
+        assert not any("is lost" in notice for notice in status.notices)
         pool.connect_witnesses("ab")
         assert (await pool.wait_for_recovery()).lost_round_count == 0
-        assert [entry.revision for entry in await pool.run_round(1)] == [1, 1]
+        assert [entry.revision for entry in await pool.run_round(round_number)] == [round_number] * 2
 
 
 async def test_single_node_serves_its_status_without_the_roster_of_the_open_round(pool_path):
