@@ -30,3 +30,6 @@ Two tests in the first file count the sum transfers of one attempt, which are no
 **Cost.** The nodes exchange twice the bytes of the partial sums, encode three stripes and not two, and compute the references a third time. One evaluation or encoding can use only half of a node's cores.
 `close_round.py burst --sites 8` ran alternately, with the whole pool on three cores of a shared machine. A round took 4.10, 4.11 and 4.30 s before, and 5.10 and 3.69 s after; its publication 1.40, 1.38 and 1.51 s before, and 2.44 and 0.94 s after.
 With `full` on 5 nodes that shared five cores, two links fell from 400 to 8 Mbit/s during the exchange. The publication took 5.0 and 6.9 s before, and 11.4, 12.2 and 14.7 s after, of a budget of 15 s. Large pools were not timed.
+
+With the second node's verdict: `simulate` with 16 `small` sites and 3 nodes of one region, on three loaded cores, three alternating runs of three rounds. After the first round, the nodes' CPU time for a round rose from 4.4 to 5.1 s to 5.3 to 6.3 s,
+and `burst_s` from 1.6 to 1.9 s to 2.0 to 2.6 s. The later build also serves 16 [round copies](restore-loses-ended-rounds.md) a round, and the two costs were not separated.

@@ -28,6 +28,8 @@ The payloads return *after* it, since a recovery waits for only two thirds of th
 The 368 sites without copies answer a recovery at once, and alone are a quorum. So a site waits while the replicas advance, and for 30 s after that.
 At first a site with any copy did not wait. But each roster has other replicas, so one with only the later rounds would have answered before its turn.
 
+The first version also hung in about half of the runs: it looked the best revision up in the ledger, which lacks it if it is later than the backup. The tests had passed only when the genesis stayed the best.
+
 A round whose report has returned can still lack one site's delta. `replay --allow-lost-rounds` now also lists such a round as lost, where it needed a later `--first-round`.
 
 **Still open.** Nothing remains of a round if all sites run 0.5.0, or if the backup is older than the sites' oldest copy: 128 rounds, or fewer on a small disk. A site that never returns takes its deltas with it.

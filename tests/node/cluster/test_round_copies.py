@@ -95,8 +95,9 @@ async def test_damaged_copy_and_missing_delta_cost_only_their_rounds(pool_path):
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a", "b")
             await write_backup(pool.administrator, pool_path.parent / "backup")
-            for round_number in (1, 2):
-                await run_copied_round(pool, round_number)
+            await run_copied_round(pool, 1)
+            await pool.run_command("revert", 1)  # The best revision is then one that the backup lacks.
+            await run_copied_round(pool, 2)
         (path := get_copy_path(pool, "a", 1)).write_bytes(path.read_bytes()[:-1] + b"?")
         (path := get_copy_path(pool, "b", 2)).with_name("payload.bin").unlink()
         async with restore_cluster(pool, has_kept_rounds=True):

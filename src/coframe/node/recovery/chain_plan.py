@@ -394,7 +394,13 @@ class ChainPlanner:
         if best.number != carryover.best_revision and not carryover.history.reverts_to_best:
             best = base
         needs_opening = state.phase == "ended" and not lost_rounds and revert_to is None
-        if needs_opening and last_result is not None and not await self._can_follow(last_result):
+        # A supplied result comes with those inputs, and the ledger lacks its revisions.
+        if (
+            needs_opening
+            and last_result is not None
+            and not supplied_results
+            and not await self._can_follow(last_result)
+        ):
             # The report stays as it is. A round that reverts reads neither its best revision nor its update.
             revert_to = (best if carryover.history.reverts_to_best else base).number
         missing_round = first_lost_round if first_lost_round <= target.ended_round_number else 0
