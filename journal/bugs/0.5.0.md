@@ -292,3 +292,4 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [corrupt-reference-blocks-round](corrupt-reference-blocks-round.md) |
 | A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |
 | A lead, or a find in or during a fix | fixed | [omitted-survivor-loses-deltas](omitted-survivor-loses-deltas.md) |
+| A lead, or a find in or during a fix | fixed | [superseded-member-blocks-founding](superseded-member-blocks-founding.md) |

@@ -117,6 +117,8 @@ def test_a_new_node_joins_only_once_a_majority_has_stored_its_address():
         ([build_waiting_status(1, trusts_disk=True), None], True),
         ([SERVING, SERVING], False),
         ([replace(SERVING, last_epoch=1), None], True),
+        ([replace(RUNNING, last_epoch=1), build_waiting_status(2)], True),  # The two members cannot elect each other.
+        ([MemberStatus("joining", "", last_epoch=1), None], False),
     ],
 )
 def test_a_member_without_a_quorum_stops_only_for_a_recovery(others, should_stop):

@@ -281,9 +281,11 @@ def _list_possible_quorums(node_set: NodeSet, statuses: Statuses) -> list[tuple[
 def find_reason_to_stop(epoch: int, node_set: NodeSet, statuses: Statuses, is_overdue: bool = False) -> str | None:
     """Decide for a running member of ``epoch`` that has no quorum. ``is_overdue``: for longer than elections take."""
     reachable = [status for status in statuses if status is not None]
+    # A member runs only after its founding has completed, so a later epoch counts even while it has no quorum.
+    if any(status.state == "running" and (status.last_epoch or 0) > epoch for status in reachable):
+        return f"the other nodes have replaced the cluster of epoch {epoch}"
     if any(status.has_quorum for status in reachable):
-        is_superseded = any(status.has_quorum and (status.last_epoch or 0) > epoch for status in reachable)
-        return f"the other nodes have replaced the cluster of epoch {epoch}" if is_superseded else None
+        return None
     waiting_count = sum(status.state == "waiting" for status in reachable)
     if _list_awaited_nodes(node_set, statuses):
         return None
