@@ -364,6 +364,7 @@ async def test_recovery_waits_for_an_unreachable_archive(pool_path, tmp_path):
             await pool.run_round(2)
             await run_command(pool_path, "revert", 1)
         (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink(missing_ok=True)
+        pool.remove_kept_rounds()
         source = copy_pool_directory(pool, tmp_path / "source", archive_url=str(tmp_path / "archive"))
         restore_pool(Backup(tmp_path / "backup"), source, restored_path := pool_path.with_name("restored"))
         async with LocalCluster(restored_path) as cluster:
@@ -384,6 +385,7 @@ async def test_status_and_metrics_show_a_pool_that_has_lost_its_newest_report(po
             await pool.run_round(1)
         for path in pool_path.glob("node-0/data/blobs/pieces-v1/record/1/*"):
             flip_bit(path)
+        pool.remove_kept_rounds()
         async with LocalCluster(pool_path):
             status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
     assert any("The report of round 1 is lost" in notice for notice in status.notices)
