@@ -6,7 +6,9 @@
 
 **Cause.** A supervisor of 0.6.0 reads the status of one of 0.5.0, but not the reverse. So the new nodes took the old one as a founder, or joined its cluster.
 
-**Fix.** A status has the release in a header. A node without it counts as absent, and `etcd_guard` names it. A new node therefore joins no old cluster, which continues without it.
+**Fix.** A node whose reply names a release before 0.6.0 counts as absent, and `etcd_guard` names it. A new node therefore joins no old cluster, which continues without it.
+
+A first fix took a missing header for an earlier release. Its test passed, but the case did not: 0.5.0 sends that header too.
 
 **Test.** `tests/node/cluster/test_outdated_node_set.py::test_node_of_0_5_0_is_named_and_counts_as_absent`
 

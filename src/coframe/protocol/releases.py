@@ -4,6 +4,7 @@ import re
 
 RELEASE = "0.6.0"
 OLDEST_SUPPORTED_RELEASE = "0.5.0"  # Of a node or a client that this release talks to.
+OLDEST_PEER_RELEASE = "0.6.0"  # Of the other nodes of a node's pool.
 RELEASE_HEADER = "Coframe-Release"  # On every request of a client, and on every reply of a node.
 UPGRADE_ADVICE = f"in release {RELEASE}; upgrade Coframe on this machine"  # Follows the expected version.
 

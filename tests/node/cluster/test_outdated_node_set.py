@@ -82,13 +82,13 @@ async def test_removed_node_updates_no_other_node(pool_path, monkeypatch):
     send_node_set.assert_not_called()
 
 
-@pytest.mark.parametrize("headers", [{}, {RELEASE_HEADER: "0.6.1"}])
-async def test_node_of_0_5_0_is_named_and_counts_as_absent(pool_path, monkeypatch, headers):
+@pytest.mark.parametrize(("release", "is_peer"), [("0.5.0", False), ("0.6.0", True), ("0.6.1", True)])
+async def test_node_of_0_5_0_is_named_and_counts_as_absent(pool_path, monkeypatch, release, is_peer):
     async def send_status(_request) -> web.Response:
-        return web.Response(body=encode_message(OUTDATED), headers=headers)
+        return web.Response(body=encode_message(OUTDATED), headers={RELEASE_HEADER: release})
 
     async with RawTestServer(send_status) as server, aiohttp.ClientSession() as session:
         reply = await fetch_status(session, 1, str(server.make_url("")), RoundTripEstimator())
     state, _ = create_supervisor(pool_path, monkeypatch, reply)
-    assert (await state.poll_nodes())[1] == (OUTDATED if headers else None)
-    assert ("nodes [1] run release 0.5.0" in (state.describe_identity_problem() or "")) == (not headers)
+    assert (await state.poll_nodes())[1] == (OUTDATED if is_peer else None)
+    assert ("nodes [1] run release 0.5.0" in (state.describe_identity_problem() or "")) == (not is_peer)

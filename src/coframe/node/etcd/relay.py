@@ -13,7 +13,6 @@ from coframe.node.etcd.supervisor_api import NODE_INDEX_HEADER
 from coframe.node.etcd.supervisor_calls import send_supervisor_request
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet
-from coframe.protocol.releases import RELEASE_HEADER
 
 
 def build_relay_url(node_set: NodeSet, route: Sequence[int], target_index: int) -> str:
@@ -32,8 +31,7 @@ def build_relay_route(session: aiohttp.ClientSession, get_node_set: Callable[[],
             raise UnavailableError(f"node {index} of generation {generation} is not in this node's node set")
         url, body = node_set.nodes[index].supervisor_url, msgspec.Raw(await request.read() or b"null")
         async with send_supervisor_request(session, url, request.method, request.match_info["path"], body) as response:
-            names = NODE_INDEX_HEADER, RELEASE_HEADER
-            headers = {name: response.headers[name] for name in names if name in response.headers}
+            headers = {name: response.headers[name] for name in [NODE_INDEX_HEADER] if name in response.headers}
             return web.Response(body=await response.read(), content_type="application/json", headers=headers)
 
     return web.route("*", r"/relay/{generation:\d{1,16}}/{index:\d}{path:/.+}", relay_request)

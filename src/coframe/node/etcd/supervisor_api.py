@@ -20,7 +20,7 @@ from coframe.node.settings import NodeSettings
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeAddress, NodeSet
-from coframe.protocol.releases import RELEASE, RELEASE_HEADER
+from coframe.protocol.releases import OLDEST_PEER_RELEASE, RELEASE_HEADER, get_release_order
 from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
@@ -57,7 +57,7 @@ def serve_supervisor_api(
     """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
 
     async def handle_status(_request: web.Request) -> web.Response:
-        headers = {NODE_INDEX_HEADER: str(settings.node_index), RELEASE_HEADER: RELEASE}
+        headers = {NODE_INDEX_HEADER: str(settings.node_index)}
         return web.Response(body=encode_message(get_status()), content_type="application/json", headers=headers)
 
     async def handle_node_set(request: web.Request) -> web.Response:
@@ -92,7 +92,7 @@ async def fetch_status(
     try:
         async with asyncio.timeout(timeout_s), send_supervisor_request(session, url, "GET", STATUS_PATH) as response:
             status = decode_message(await response.read(), MemberStatus)
-            if RELEASE_HEADER not in response.headers:
+            if get_release_order(response.headers.get(RELEASE_HEADER, "")) < get_release_order(OLDEST_PEER_RELEASE):
                 return EarlierReleaseError()
             estimator.record_sample(time.monotonic() - sent_at, sent_at)
             actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
