@@ -12,4 +12,4 @@ A first fix took a missing header for an earlier release. Its test passed, but t
 
 **Test.** `tests/node/cluster/test_outdated_node_set.py::test_node_of_0_5_0_is_named_and_counts_as_absent`
 
-**Cost.** The upgraded nodes still wait for the old one, as for any node that may have the only current log.
+**Cost.** The upgraded nodes still wait for the old one, as for any node that may have the only current log. So the case script, which does not read the logs, still exits 1. A rolling upgrade then kept the old majority serving, and ended with a matching replay.
