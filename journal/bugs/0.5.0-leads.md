@@ -14,6 +14,8 @@ Models that wrote none of the code named these. Each comes from reading, unless 
 - A node whose only error is a wrong export of its sum could get its partner named as wrong.
 - Sampled logs can score a new episode whose near copy they have trained on. The check for flipped signs was tried on one real task only.
 - No test of a forged report uses replay's worker processes, so none covers overlapping rounds. 39 cases passed once with them forced on.
+- After `--trust-disk`, a survivor that was unreachable keeps its claim to a current log, and could later found a cluster with one old disk.
+- [Round copies](restore-loses-ended-rounds.md) never ran with more than 32 sites, with `full`, or with sites of both releases. A returned round that lacks one site's delta keeps `pool status` at a loss, and fails `pool export`.
 
 ## Possible outages
 
