@@ -6,12 +6,16 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from coframe.node.runtime import open_metadata
+from coframe.node.state.late_audit_records import LATE_AUDIT_PREFIX
 from coframe.protocol.errors import Reason
+from coframe.protocol.rounds import RoundReport
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from tests.administration.test_delta_access import run_replay
 from tests.support.blocking_pool import start_pool
 from tests.support.definitions import create_short_definition
+from tests.support.pool import PoolFixture
 
 pytestmark = pytest.mark.xdist_group("late_audit")
 
@@ -43,3 +47,28 @@ def test_late_answers_remove_the_offense_and_both_replays_pass(tmp_path, delta_a
         assert (report.late_audits, report.standings) == (("late",), {})
         for directory in (pool.admin_directory, timely.store.directory, pool.sites["late"].store.directory):
             run_replay(directory)
+
+
+async def test_site_repeats_a_late_audit_that_a_rollback_has_lost(tmp_path):
+    definition = create_short_definition(1)
+    config = replace(definition.config, rounds=replace(definition.config.rounds, challenge_timeout_ms=5000))
+    async with PoolFixture(tmp_path / "pool", 1, definition=dataclasses.replace(definition, config=config)) as pool:
+        await pool.start_nodes()
+        await pool.enroll_sites("late")
+        site = pool.sites["late"]
+        await pool.allow_rounds(1)
+        await site.submit(await site.prepare_submission(await site.wait_for_round()))
+        await pool.wait_for_outcome(pool.administrator, 1)
+        assert (await site.run_round()).verdict.refusal.reason is Reason.AUDIT_TIMEOUT
+
+        await pool.cluster.stop()
+        async with open_metadata(pool.cluster.get_node_directory(0)) as store:
+            key = LATE_AUDIT_PREFIX + "late"
+            assert await store.get(key) is not None
+            await store.transact({}, {}, delete_keys=[key])
+        await pool.start_nodes()
+        await pool.wait_for_recovery()
+        await pool.run_round(2)
+        (result,) = await pool.administrator.list_results(2, 1)
+        report = await pool.administrator.download_message(result.message.report, RoundReport)
+        assert (report.late_audits, report.standings) == (("late",), {})

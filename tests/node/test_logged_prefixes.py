@@ -20,6 +20,7 @@ DISPOSABLE_PREFIXES = {
     "member_generations/": "only compared, and a rate limit",
     "completed_requests/": "a repeated request is still checked against the logged members and settings",
     "slots/": "the sites submit again, and an audit that a recovery interrupts is no offense",
+    "late_audits/": "the site repeats its late audit after a recovery, before it sends a delta",
     "interrupted_audits": "each recovery derives it from the slots",
     "attempts/": "listed in a report, without a verdict",
     "elapsed/": "an earlier time only lengthens the round",

@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import structlog
 from msgspec import UNSET
@@ -100,6 +101,12 @@ class PreparedSubmission:
         self._answers.clear()
 
 
+class _PassedLateAudit(NamedTuple):
+    commitment: Commitment
+    answers: list[Bytes]
+    epoch: Epoch | None  # The pool recorded the pass in this epoch or a later one.
+
+
 def _require_challenge_key(record: RoundRecord) -> str:
     if (keys := get_challenge_keys(record)) is UNSET:
         raise DisclosureError(f"round {record.round_number} has no challenge_key, so its challenges cannot be verified")
@@ -120,6 +127,7 @@ class SiteClient(PoolFollower):
         self._outcome_check: asyncio.Task[None] | None = None
         self._submission_epoch: Epoch | None = None  # When the newest upload began.
         self._newest_submission: PreparedSubmission | None = None
+        self._late_audit: _PassedLateAudit | None = None  # Until a report has listed it.
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -223,12 +231,31 @@ class SiteClient(PoolFollower):
         if self._newest_submission is not None:
             self._newest_submission.release_prover()
 
+        answers: list[Bytes] = []
+        epoch = self.witness.get_epoch()
+
         async def compute_answer(challenge: Challenge) -> Bytes:
             if challenge.exchange_index == 0:
                 self._newest_submission = await self.load_submission()
             assert self._newest_submission is not None
-            return await asyncio.to_thread(self._newest_submission.compute_answer, challenge)
+            answers.append(await asyncio.to_thread(self._newest_submission.compute_answer, challenge))
+            return answers[-1]
 
+        if await self._send_late_audit(commitment, compute_answer) and len(answers) == EXCHANGE_COUNT:
+            self._late_audit = _PassedLateAudit(commitment, answers, epoch)
+
+    async def _repeat_late_audit(self) -> None:
+        """A recovery may have lost the pass. Without it, the site's next delta would make the timeout an offense."""
+        if (audit := self._late_audit) is None or audit.epoch == (epoch := self.witness.get_epoch()):
+            return
+        has_passed = await self._send_late_audit(
+            audit.commitment, lambda challenge: asyncio.sleep(0, audit.answers[challenge.exchange_index])
+        )
+        self._late_audit = audit._replace(epoch=epoch) if has_passed else None
+
+    async def _send_late_audit(
+        self, commitment: Commitment, compute_answer: Callable[[Challenge], Awaitable[Bytes]]
+    ) -> bool:
         try:
             async with PoolClient(self.pool.credentials, self.pool.connection.derive_options(None)) as pool:
                 pool.connection.set_node_urls(self.pool.connection.node_urls)
@@ -237,8 +264,9 @@ class SiteClient(PoolFollower):
                 )
         except (CoframeError, OSError) as error:
             logger.warning("the late audit has not passed", round=commitment.round_number, cause=str(error))
-        else:
-            logger.info("late audit ended", round=commitment.round_number, has_passed=has_passed)
+            return False
+        logger.info("late audit ended", round=commitment.round_number, has_passed=has_passed)
+        return has_passed
 
     async def _wait_for_second_opening(self) -> bool:
         """Return False once two more rounds have opened."""
@@ -447,6 +475,7 @@ class SiteClient(PoolFollower):
     async def submit(self, submission: PreparedSubmission, before_chunk: UploadHook | None = None) -> SubmissionStatus:
         """Upload the payload. Return once the site has the pool's receipt on its own disk."""
         epoch = self._submission_epoch = self.witness.get_epoch()
+        await self._repeat_late_audit()
         self._newest_submission = submission
         self.pool.connection.monitor.is_idle = False
         self.pool.connection.set_uploading(True)
@@ -492,6 +521,8 @@ class SiteClient(PoolFollower):
         pending = self._get_pending_submission(outcome.result.message.round_number)
         entry = await self._record_outcome(self.pool, outcome, pending, failure)
         self.delay_cause = None
+        if outcome.revision and self._late_audit and self._late_audit.commitment.round_number < entry.round_number - 1:
+            self._late_audit = None  # The previous round may have closed before the pass.
         if pending is not None:
             await self.store.update_state(pending=None)
         await asyncio.to_thread(self.store.remove_round_directories)
