@@ -23,10 +23,11 @@ from coframe.node.state.archives import (
 from coframe.node.state.ledger import Ledger
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.status import Durability, NodeHealth, NodeStatus
+from coframe.protocol.status import Durability, MaintenanceStatus, NodeHealth, NodeStatus
 from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive, format_key
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.maintenance import Maintenance
+from coframe.storage.blobs.status import build_unchecked_status
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.pool_keys import NODE_KEYS
 from tests.release.vectors import ADMINISTRATOR, GENESIS
@@ -284,3 +285,31 @@ async def test_s3_archive_lists_only_its_own_markers(tmp_path, request):
     assert (await archive.list_markers(), await other.list_markers()) == ({"pool-1"}, set())
     await archive.delete_marker("pool-1")
     assert not await archive.list_markers()
+
+
+async def test_one_blob_that_the_archive_lacks_has_every_evicted_round_counted(pool):
+    async def check_round(round_number: int) -> list[MaintenanceStatus]:
+        for node in range(3):
+            pool.get_maintenance(node)._checks.schedule_scrub_check(round_number)
+        await pool.run_passes()
+        return await pool.run_passes()
+
+    await pool.restart_nodes("aaa")
+    for _ in range(5):
+        await pool.evict_blob()
+    shutil.rmtree(pool.directory / "a")
+    (pool.directory / "a" / MARKER_PREFIX).mkdir(parents=True)
+    assert [status.missing_blob_count for status in await check_round(2)] == [5] * 3
+    (pool.directory / "a" / MARKER_PREFIX / (await pool.metadata.get(POOL_MARKER_KEY)).decode()).touch()
+    assert [status.lost_count for status in await check_round(2)] == [5] * 3
+    for _ in range(3):  # A known loss starts no further check of all rounds.
+        assert all(status.is_conclusive and status.lost_count == 5 for status in await pool.run_passes())
+
+
+def test_count_of_lost_blobs_is_a_lower_bound_while_a_round_is_unchecked():
+    def describe_loss(status: MaintenanceStatus) -> str:
+        node = NodeStatus(0, "", "leader", NodeHealth(True, True, 1, 1, 1, 1 << 40, replace(status, lost_count=13)))
+        return assess_durability([node], 0, 0).description
+
+    assert describe_loss(unchecked := build_unchecked_status(0)).startswith("At least 13 blobs are lost")
+    assert describe_loss(replace(unchecked, tolerated_loss_count=0)).startswith("13 blobs are lost")

@@ -64,7 +64,8 @@ def assess_durability(
     if not (down_count or lost_count) and not all(check.is_repair_complete for check in checks):
         is_unknown |= tolerated_count < 0 or not missing_count
     if lost_count:
-        sentences = [f"{lost_count} blobs are lost, so their rounds cannot be replayed. A backup may hold them."]
+        count = f"At least {lost_count}" if is_unknown or error else str(lost_count)
+        sentences = [f"{count} blobs are lost, so their rounds cannot be replayed. A backup may hold them."]
     elif tolerated_count < 0 and not is_unknown:
         sentences = ["Some blobs cannot be read until a node returns with its disk."]
     elif may_lack_records:

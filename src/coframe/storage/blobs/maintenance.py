@@ -328,8 +328,7 @@ class Maintenance:
             is_new_disk |= await run_disk_task(self._detect_new_disk)
         self._progress = progress
         if is_new_disk:
-            for round_number in (*range(progress.round_number + 1), *progress.list_recovered_rounds()):
-                checks.schedule_check(round_number, is_suspect=True)
+            checks.schedule_recount((*range(progress.round_number + 1), *progress.list_recovered_rounds()), True)
         elif previous is not None:
             for round_number in list_new_rounds(previous, progress):
                 checks.schedule_check(round_number)
@@ -476,12 +475,16 @@ class Maintenance:
 
     async def _conclude_check(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
         """The margin is known from here on, however long the archiving of the round takes."""
-        if check.lost_count and (conflict := await self._describe_wrong_archive(round_number)):
+        if (absent_count := check.lost_count) and (conflict := await self._describe_wrong_archive(round_number)):
             # The blobs may have been evicted. The nodes that have the pool's archive report a loss.
             check.missing_count, check.lost_count, check.error = check.missing_count + check.lost_count, 0, conflict
         check.is_checked, check.absent_nodes = inventory.is_complete, inventory.absent_nodes
         check.is_examined = inventory.has_majority and self._directory.node_index not in inventory.absent_nodes
         self._checks.record_check(round_number, check)
+        if self._checks.record_absence(round_number, absent_count, bool(check.lost_count)) and self._archiver:
+            # The archive may lack any other round too, and a scrub lists only EVICTED_ROUNDS_PER_SCRUB of them.
+            ended_round_number = self._progress.ended_round_number if self._progress else 0
+            self._checks.schedule_recount(set(range(1, ended_round_number + 1)) - {round_number})
 
     async def _restore_quarantined_pieces(self, names: set[str], inventory: Inventory) -> None:
         """Move back the pieces that a read error, or another node on this disk, has quarantined although intact."""

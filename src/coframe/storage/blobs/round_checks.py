@@ -1,6 +1,7 @@
 """Which rounds maintenance has yet to check, and what the checks so far prove about the failure margin."""
 
 import time
+from collections.abc import Iterable
 
 from msgspec import UNSET, UnsetType
 
@@ -19,6 +20,8 @@ class RoundChecks:
         self._scrub_times: dict[int, float] = {}  # When the scrubber scheduled a round that nothing else has.
         self._repeated_rounds: set[int] = set()  # Scheduled since their latest check started.
         self._outdated_rounds: set[int] = set()  # Those among them whose earlier results no longer count.
+        self._recounted_rounds: set[int] = set()  # Scheduled together with all others, and not yet examined.
+        self._absences: dict[int, tuple[bool, int]] = {}  # By round: the most that ``record_absence`` has got.
 
     def schedule_check(self, round_number: int, is_suspect: bool = False) -> None:
         self.pending[round_number] = RoundCheck()
@@ -41,6 +44,23 @@ class RoundChecks:
         self.schedule_routine_check(round_number)
         if scrub_time is not None:
             self._scrub_times[round_number] = scrub_time
+
+    def schedule_recount(self, round_numbers: Iterable[int], is_suspect: bool = False) -> None:
+        """Schedule all rounds of the pool. What their checks find absent starts no further recount."""
+        for round_number in round_numbers:
+            self.schedule_check(round_number, is_suspect)
+            self._recounted_rounds.add(round_number)
+
+    def record_absence(self, round_number: int, absent_count: int, is_loss: bool) -> bool:
+        """Return whether the other rounds need a recount, because this one lacks more blobs or has first lost them."""
+        if round_number in self._outdated_rounds:
+            return False
+        is_recount = round_number in self._recounted_rounds
+        self._recounted_rounds.discard(round_number)
+        if not absent_count or (is_loss, absent_count) <= self._absences.get(round_number, (False, 0)):
+            return False
+        self._absences[round_number] = is_loss, absent_count
+        return not is_recount
 
     def list_due_rounds(self) -> list[int]:
         """First attempts lead, and among them round 0 and the newest: the next revision depends on those."""
@@ -67,6 +87,7 @@ class RoundChecks:
             self.retry_times[round_number] = time.monotonic() + retry_delay_s
         else:
             del self.pending[round_number]
+            self._absences.pop(round_number, None)
             self.retry_times.pop(round_number, None)
 
     def clear_outdated_errors(self) -> None:
