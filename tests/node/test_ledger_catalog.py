@@ -1,19 +1,22 @@
 """What the catalog lets maintenance delete although no current report omits it."""
 
+from contextlib import AsyncExitStack
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.state.ledger import RoundState
+from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX
 from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
 from coframe.protocol.retention_window import RetentionWindow
 from coframe.protocol.rounds import Refusal
-from tests.release.vectors import RECORD_4, REVISION_4
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.node.pool_keys import NODE_KEYS
+from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_4, REVISION_4
 
 
 async def read_no_references(round_number: int):
@@ -68,8 +71,9 @@ async def list_blobs_in_use(record, revert_to=None):
     blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(archive_url="", retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=revert_to)))
+    catalog._open_snapshot = AsyncMock(return_value=(metadata, catalog._ledger))
     catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, record)
-    catalog._records = Mock(get_revision=AsyncMock(side_effect=lambda _, number: Mock(weights=f"weights {number}")))
+    catalog._ledger.get_revision.side_effect = lambda number: Mock(weights=f"weights {number}")
     catalog._list_config_blobs = AsyncMock(return_value=[])
     catalog._references._read_references = read_no_references
     return (await catalog.get_progress()).blobs_in_use
@@ -108,6 +112,7 @@ async def test_nothing_expires_until_every_node_has_published_its_retention(coun
         )
         catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._open_snapshot = AsyncMock(return_value=(metadata, catalog._ledger))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
         catalog._references._read_references = read_no_references
@@ -140,6 +145,7 @@ async def test_rounds_that_expired_before_a_replacement_with_retention_0_are_not
     blobs = Mock(peers=Mock(node_index=2, node_count=3), options=Mock(archive_url="", retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+    catalog._open_snapshot = AsyncMock(return_value=(metadata, catalog._ledger))
     catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
     catalog._list_config_blobs = AsyncMock(return_value=[])
     catalog._references._read_references = read_no_references
@@ -181,8 +187,23 @@ async def fetch_first_progress(archive_urls, is_space_requested: bool):
         blobs.directory.space.is_space_requested.return_value = is_space_requested
         catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._open_snapshot = AsyncMock(return_value=(metadata, catalog._ledger))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
         catalog._references._read_references = read_no_references
         progress = await catalog.get_progress()
     return progress
+
+
+async def test_progress_takes_three_linearizable_reads(tmp_path):
+    """Each takes up to 0.75 s across regions, and the node reports no status meanwhile."""
+    create_database(tmp_path / "metadata.sqlite")
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback((store := SqliteStore(tmp_path / "metadata.sqlite")).close)
+        await Ledger(store, NODE_KEYS).initialize(GENESIS, ADMINISTRATOR, None)
+        metadata = Mock(wraps=store)  # Its ``open_snapshot`` returns ``store``, whose calls are not recorded.
+        options = Mock(archive_url="", retention_round_count=0)
+        catalog = LedgerCatalog(metadata, Mock(peers=Mock(node_index=0, node_count=3), options=options, archive=None))
+        catalog._list_config_blobs = AsyncMock(return_value=[])
+        await catalog.get_progress()
+    assert [call[0] for call in metadata.method_calls] == ["read_change_token", "open_snapshot", "get"]

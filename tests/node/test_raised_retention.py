@@ -31,6 +31,7 @@ async def test_rounds_that_an_earlier_release_expired_count_as_deleted(release, 
         blobs = Mock(peers=Mock(node_index=0, node_count=1), options=options, archive=None)
         catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._open_snapshot = AsyncMock(return_value=(metadata, catalog._ledger))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=ended_round_number, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
         catalog._references._read_references = read_no_references

@@ -58,9 +58,9 @@ class LedgerCatalog:
         self._owner_marker: str | None = None  # The one that the archive was seen to have.
         self._references = ReferenceReader(self._ledger, blobs)
 
-    async def _exchange_retention(self, ended_round_number: int) -> int:
+    async def _exchange_retention(self, snapshot: MetadataStore, ended_round_number: int) -> int:
         """Publish this node's ``retention_round_count``, and return the longest of all nodes."""
-        peers, values = self._blobs.peers, await self._metadata.get_prefix(RETENTION_PREFIX)
+        peers, values = self._blobs.peers, await snapshot.get_prefix(RETENTION_PREFIX)
         key, value = f"{RETENTION_PREFIX}{peers.node_index}", b"%d" % self._blobs.options.retention_round_count
         if values.get(key) != value and (values or value != b"0"):
             if previous_count := get_longest_retention(values, peers.node_count):  # 0.3.0 recorded no expired round.
@@ -70,9 +70,9 @@ class LedgerCatalog:
         values[key] = value
         return get_longest_retention(values, peers.node_count)
 
-    async def _exchange_archive(self) -> tuple[bool, str | None]:
+    async def _exchange_archive(self, snapshot: MetadataStore) -> tuple[bool, str | None]:
         """Publish this node's archive. Return whether all nodes can read an evicted blob, and any known conflict."""
-        peers, values = self._blobs.peers, await self._metadata.get_prefix(ARCHIVE_PREFIX)
+        peers, values = self._blobs.peers, await snapshot.get_prefix(ARCHIVE_PREFIX)
         key = f"{ARCHIVE_PREFIX}{peers.node_index}"
         value = encode_archive_url(self._blobs.options.archive_url)
         if values.get(key) != value and (values or value != NO_ARCHIVE):
@@ -109,9 +109,15 @@ class LedgerCatalog:
             self._progress = key, await self._read_progress()
         return self._progress[1]
 
+    async def _open_snapshot(self) -> tuple[MetadataStore, Ledger]:
+        """Across regions, a linearizable read for each record took longer than MAX_STATUS_AGE_MS."""
+        snapshot = await self._metadata.open_snapshot()
+        return snapshot, Ledger(snapshot)
+
     async def _read_progress(self) -> PoolProgress:
-        supplied_weights = await list_supplied_weights(self._metadata)  # First, since a later state has them.
-        state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
+        snapshot, ledger = await self._open_snapshot()
+        supplied_weights = await list_supplied_weights(snapshot)  # First, since a later state has them.
+        state, settings = await ledger.get_state(), await ledger.get_settings()
         blobs_in_use = {state.head.weights, state.head.update, *await self._list_config_blobs(settings.config)}
         blobs_in_use.update(supplied_weights)
         revision_numbers = [settings.revert_to]
@@ -121,9 +127,10 @@ class LedgerCatalog:
             revision_numbers += {record.best_revision, record.get_best_after_skip()}
         for number in revision_numbers:
             if number is not None and number <= state.head.number:
-                blobs_in_use.add((await self._records.get_revision(state, number)).weights)
-        retention_round_count = await self._exchange_retention(state.ended_round_number)
-        may_evict, archive_conflict = await self._exchange_archive()
+                revision = state.head if number == state.head.number else await ledger.get_revision(number)
+                blobs_in_use.add(revision.weights)
+        retention_round_count = await self._exchange_retention(snapshot, state.ended_round_number)
+        may_evict, archive_conflict = await self._exchange_archive(snapshot)
         progress = PoolProgress(
             state.round_number,
             state.ended_round_number,
