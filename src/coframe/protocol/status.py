@@ -41,6 +41,8 @@ class MaintenanceStatus(Message, frozen=True):
     version: Literal[1] = 1
     tolerated_loss_count: int | UnsetType = UNSET  # The least among the missing blobs; -1 if one is unreadable now.
     generation: Count | UnsetType = UNSET  # Of the node set that was checked; absent for the first.
+    coded_blob_bytes: Count = 0  # The total size of the stored blobs whose pieces depend on the node count.
+    coded_piece_bytes: Count = 0  # This node's pieces of them, a part of ``stored_bytes``.
 
     @property
     def node_generation(self) -> int:

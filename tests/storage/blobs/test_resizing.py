@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs import maintenance, repair
 from coframe.storage.blobs.layout import Piece
 from coframe.storage.blobs.status import read_recoding_status
@@ -78,3 +79,22 @@ async def test_restart_of_one_process_keeps_the_transfers_of_the_others(start_cl
     async with cluster.create_store(0) as store, store.serve_peers():
         directory.commit_piece(piece, "0" * 32, [])
         assert bytes(await store.get(blob)) == data
+
+
+@pytest.mark.parametrize(("old_count", "new_count", "added_bytes"), [(3, 1, 192_000), (5, 3, 64_000), (7, 1, 288_000)])
+async def test_removal_needs_room_for_the_larger_pieces(start_cluster, monkeypatch, old_count, new_count, added_bytes):
+    def set_available_bytes(node: int, byte_count: int) -> None:
+        space = stores[node].directory.space
+        monkeypatch.setattr(space, "measure_free_bytes", lambda use_estimate=True: space.reserved_bytes + byte_count)
+
+    stores = (pool := MaintainedCluster(await start_cluster(old_count))).cluster.stores
+    await pool.save_blob(384_000)
+    await pool.save_blob(500_000, BlobKind.REVISION)  # Every node has a full copy already.
+    await pool.end_round()
+    set_available_bytes(old_count - 1, 0)
+    set_available_bytes(0, added_bytes)
+    await stores[1].check_room_for_removal(new_count)
+    assert await stores[1].list_full_nodes() == [old_count - 1]
+    set_available_bytes(0, added_bytes - 1)
+    with pytest.raises(RefusalError, match=f"node 0 needs {added_bytes} more bytes and has {added_bytes - 1};"):
+        await stores[1].check_room_for_removal(new_count)

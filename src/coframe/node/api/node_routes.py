@@ -43,7 +43,10 @@ async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
         fetch_statuses(directory, node_set.nodes), fetch_statuses(directory, node_set.target)
     )
     is_repaired = not list_unrepaired_nodes(node_set, statuses)
-    return NodeSetStatus(node_set, plan_step(node_set, statuses, target_statuses, is_repaired).description)
+    step = plan_step(node_set, statuses, target_statuses, is_repaired).description
+    if node_set.draining_nodes and not is_repaired and (indices := await runtime.blobs.list_full_nodes()):
+        step += f"; the disks of nodes {indices} are full, so enlarge them or raise their capacity_bytes"
+    return NodeSetStatus(node_set, step)
 
 
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
@@ -70,6 +73,8 @@ async def put_target(call: Call, _: Member) -> NodeSet:
         requested = current.request_target(request.target)
         if requested.smaller_count > current.smaller_count:
             check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
+        elif requested.smaller_count < current.smaller_count:  # A removal cannot be cancelled once the nodes drain.
+            await runtime.blobs.check_room_for_removal(requested.smaller_count)
         urls = [format_url(node.host, node.api_port, runtime.settings.tls) for node in request.target]
         await check_sites_can_follow(call.context, urls)
         await request_node_set(call.context.ledger.log, current, requested)

@@ -127,6 +127,7 @@ class Maintenance:
         self._reads = BackgroundReads()
         self._status_writer = StatusWriter(self._directory.path, store.peers.generation)
         self._stored_bytes: dict[int, int] = {}
+        self._coded_bytes: dict[int, tuple[int, int]] = {}  # By round: of the coded blobs, and of their pieces here.
         self._report_bytes: dict[int, int] = {}  # Of the ended rounds whose reports are on this disk.
         self._evicted_report_count = 0  # The reports of the rounds up to this one belong only in the archive.
         self._next_evicted_round = random.randrange(1 << 32)
@@ -264,6 +265,8 @@ class Maintenance:
             last_error=next((check.error for check in checks if check.error), archive_conflict),
             tolerated_loss_count=self._checks.count_tolerated_losses(),
             generation=generation or UNSET,
+            coded_blob_bytes=sum(blob_bytes for blob_bytes, _ in self._coded_bytes.values()),
+            coded_piece_bytes=sum(piece_bytes for _, piece_bytes in self._coded_bytes.values()),
         )
         recoding = self._checks.build_recoding_status(checked_at_ms, generation)
         with suppress(RefusalError):  # A full disk must not stop the work that frees it.
@@ -452,6 +455,9 @@ class Maintenance:
 
     def _record_pieces(self, round_number: int, pieces: list[Piece]) -> None:
         self._stored_bytes[round_number] = sum(piece.size for piece in pieces)
+        coded = [piece for piece in pieces if not self._store.get_at_rest_piece(piece.blob).is_full_copy]
+        blob_bytes = sum(blob.size for blob in {piece.blob for piece in coded})
+        self._coded_bytes[round_number] = blob_bytes, sum(piece.size for piece in coded)
         if not round_number:
             self._pool_piece = next((piece for piece in pieces if piece.is_full_copy), None)
         elif report_bytes := sum(piece.size for piece in pieces if piece.blob.kind is BlobKind.RECORD):

@@ -236,6 +236,32 @@ class BlobStore:
         available = _list_available_bytes(replies)
         return sum(self._can_store(byte_count, local_bytes, available[count:]) for count in range(1, len(available)))
 
+    async def check_room_for_removal(self, node_count: int) -> None:
+        """Raise ``RefusalError`` if one of the first ``node_count`` nodes cannot hold its pieces without the others.
+
+        Only the nodes that answer count. With an archive, a node evicts pieces instead.
+        """
+        replies = await self.peers.query_nodes(GetStatus(), timeout_s=CAPACITY_TIMEOUT_S) if not self.archive else {}
+        statuses = {index: reply.status for index, reply in sorted(replies.items()) if reply.status}
+        checks = {index: status.maintenance for index, status in statuses.items() if status.maintenance}
+        blob_bytes = max((check.coded_blob_bytes for check in checks.values()), default=0)
+        share_bytes = blob_bytes // (node_count - get_fault_tolerance(node_count))
+        problems = [
+            f"node {index} needs {share_bytes - check.coded_piece_bytes} more bytes and has {available_bytes}"
+            for index, check in checks.items()
+            if index < node_count
+            and check.is_conclusive
+            and share_bytes - check.coded_piece_bytes > (available_bytes := statuses[index].available_bytes)
+        ]
+        if problems:
+            message = f"with {node_count} of the nodes, {', and '.join(problems)}; enlarge each such disk first"
+            raise RefusalError(Reason.CONFLICT, message)
+
+    async def list_full_nodes(self) -> list[int]:
+        """Return the serving nodes that answer and have no free space outside their reserves."""
+        replies = await self.peers.query_nodes(GetStatus(), timeout_s=CAPACITY_TIMEOUT_S)
+        return sorted(index for index, reply in replies.items() if reply.status and not reply.status.available_bytes)
+
     async def has_room_for_share(self, byte_count: int, local_bytes: int = 0) -> bool:
         """Return whether ``has_capacity`` would hold if every node had only this node's room."""
         replies = await self.peers.query_nodes(GetStatus(), [self.peers.node_index])
