@@ -120,7 +120,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | dashboard 1 | fixed | [stalled-rounds-not-reported](stalled-rounds-not-reported.md) |
 | dashboard 2 | fixed | [extension-counts-sites](extension-counts-sites.md) |
 | dashboard 3 | fixed | [recovery-notice-omits-organizations](recovery-notice-omits-organizations.md) |
-| dashboard 4 | open | [no-page-without-quorum](no-page-without-quorum.md) |
+| dashboard 4 | fixed | [no-page-without-quorum](no-page-without-quorum.md) |
 | dashboard 5 | fixed | [withheld-revision-mixed-into-tiles](withheld-revision-mixed-into-tiles.md) |
 | dashboard 6 | fixed | [dashboard-small-faults](dashboard-small-faults.md) |
 | review 1 | fixed | [unread-report-deletes-references](unread-report-deletes-references.md) |

@@ -3,11 +3,13 @@
 import asyncio
 import re
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from coframe.client.http_session import create_session
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.site.capacity_monitor import record_pool_progress
@@ -130,11 +132,6 @@ async def test_recovery_without_its_sites_is_named_until_they_return(tmp_path):
         await wait_for_no_stall(pool)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=aiohttp.ClientConnectorError,
-    reason="no-page-without-quorum: a node opens its API port only once etcd has a quorum",
-)
 async def test_nodes_that_wait_for_an_absent_node_name_it_on_a_page(tmp_path):
     async with PoolFixture(tmp_path / "pool", 3, starts_witness=False) as pool:
         await pool.start_nodes()
@@ -145,4 +142,22 @@ async def test_nodes_that_wait_for_an_absent_node_name_it_on_a_page(tmp_path):
         for node_index in range(2):
             pool.cluster.start_node(node_index)
         await wait_for_log(pool.cluster, 0, cause := "nodes [2] may have the only current log")
-        assert cause in await fetch_dashboard(pool)
+
+        async def is_cause_shown() -> bool:
+            with suppress(aiohttp.ClientConnectorError):
+                return cause in await fetch_dashboard(pool)
+            return False
+
+        await wait_until(is_cause_shown)
+        async with create_session(identity := pool.credentials.identity, None, "") as session:
+            for path in ("/ready", STATUS_PATH):
+                response = await session.get(identity.node_urls[0] + path)
+                assert response.status == 503 and cause in await response.text()
+        pool.cluster.start_node(2)
+
+        async def is_dashboard_served() -> bool:
+            with suppress(aiohttp.ClientError):
+                return "<html" in await fetch_dashboard(pool)
+            return False
+
+        await wait_until(is_dashboard_served)

@@ -28,9 +28,7 @@ LASTING_FAILURE_S = 5.0
 BALANCED_ATTEMPT_COUNT = 5  # A load balancer sends all to one node of three in 1 of 81 cases, if it draws at random.
 WARNING_INTERVAL_S = 60.0
 RETURN_DELAY_S = 30.0  # A client that has left its nearest nodes tries them again after this long.
-CLOSED_PORT_ADVICE = (
-    "A running node also refuses connections while it waits for other nodes; `etcd_guard` in its log names them"
-)
+CLOSED_PORT_ADVICE = "A starting node can also refuse connections; `etcd_guard` in its log says for what it waits"
 
 logger = structlog.get_logger()
 

@@ -232,6 +232,8 @@ class EtcdMember:
                 action, reason = Action.WAIT, "the last rejoin failed, so other nodes may take the cluster lock first"
             if previous_reason != (previous_reason := problem or reason):
                 (log.error if problem else log.info)("etcd_guard", action=action, reason=problem or reason)
+            has_alternative = self._state.has_duplicate or any(status and status.has_quorum for status in statuses)
+            self._state.quorum_wait_reason = reason if action is Action.WAIT and not has_alternative else None
             if action is not Action.WAIT:
                 return action, statuses
             is_recent = time.monotonic() - started_at < FAST_POLL_DURATION_S

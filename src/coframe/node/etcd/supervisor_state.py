@@ -64,6 +64,7 @@ class SupervisorState:
         self.member = MemberStatus("joining", "")
         self.changes = Notifier()
         self.has_duplicate = False  # In the last poll, another process answered at this node's address.
+        self.quorum_wait_reason: str | None = None  # Why the guard waits, while no reachable node has a quorum.
         self.has_served = False  # The store has served since this process started.
         self.start_id = secrets.token_hex(16)
         self.applied_index = 0  # Of the running member's Raft log, at its last probe.

@@ -17,6 +17,7 @@ from coframe.concurrency.retries import RetryPolicy
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.certificates import describe_certificate_warning
 from coframe.node.etcd.process import find_etcd_executable
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S
 from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
@@ -44,6 +45,8 @@ from coframe.protocol.errors import CoframeError
 from coframe.storage.blobs.status import delete_status_files
 
 API_WORKER_MODULE = "coframe.node.workers.api_worker"
+WAITING_WORKER_MODULE = "coframe.node.workers.waiting_worker"
+WAITING_WORKER_DELAY_S = 10.0  # Until then the port stays closed, which is the fastest refusal in an ordinary restart.
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 RESTART_POLICY = RetryPolicy(0.1, 5.0)
 STABLE_RUN_S = 10.0  # A worker that ran for this long restarts after the minimum delay.
@@ -128,6 +131,27 @@ def _build_worker_environment(settings: NodeSettings, role_changed_at: float) ->
     return environment | {ROLE_CHANGE_VARIABLE: str(role_changed_at)}
 
 
+async def _serve_wait_reason(state: SupervisorState, environment: dict[str, str]) -> NoReturn:
+    """Run the waiting worker while the guard's reason lasts. During a founding, ``serve_founding`` has the port."""
+
+    def get_reason() -> str | None:
+        is_waiting = state.member.state == "waiting" and not state.directory.founding_nonce_path.exists()
+        return state.quorum_wait_reason if is_waiting else None
+
+    async def wait_for_other_reason(reason: str | None) -> None:
+        while get_reason() == reason:
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+
+    async def run_waiting_worker(reason: str) -> None:
+        await asyncio.sleep(WAITING_WORKER_DELAY_S)
+        (may_serve := asyncio.Event()).set()
+        await supervise_worker([WAITING_WORKER_MODULE, str(state.directory.path), reason], environment, may_serve)
+
+    while True:
+        reason = get_reason()
+        await run_until_first(wait_for_other_reason(reason), *([run_waiting_worker(reason)] if reason else []))
+
+
 async def _run_workers(state: SupervisorState, replica: MetadataReplica, commands: list[list[str]]) -> None:
     """Run the workers that the node's role needs. All old workers have exited before a new one starts."""
     settings = state.settings
@@ -141,9 +165,10 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
     async def wait_for_other_role(role: tuple[int, bool, bool]) -> None:
         await state.changes.wait_until(lambda: get_role() != role)
 
-    async def release_workers(may_serve: asyncio.Event, is_serving: bool) -> None:
+    async def release_workers(may_serve: asyncio.Event, is_serving: bool, environment: dict[str, str]) -> None:
         if is_serving:
-            await run_until_first(replica.wait_until_ready(), serve_founding(state.directory, settings))
+            listeners = serve_founding(state.directory, settings), _serve_wait_reason(state, environment)
+            await run_until_first(replica.wait_until_ready(), *listeners)
             log.info("node_serving", api_url=settings.get_api_url(settings.node_index))
         may_serve.set()
         await asyncio.Event().wait()
@@ -156,7 +181,7 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
         role_commands = commands if is_serving else draining_commands if is_draining else []
         environment = _build_worker_environment(settings, role_changed_at) | {START_ID_VARIABLE: state.start_id}
         workers = [supervise_worker(command, environment, may_serve) for command in role_commands]
-        await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving), *workers)
+        await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving, environment), *workers)
         role_changed_at = time.monotonic()
 
 
