@@ -293,3 +293,6 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | A lead, or a find in or during a fix | fixed | [wrong-archive-loses-weights](wrong-archive-loses-weights.md) |
 | A lead, or a find in or during a fix | fixed | [omitted-survivor-loses-deltas](omitted-survivor-loses-deltas.md) |
 | A lead, or a find in or during a fix | fixed | [superseded-member-blocks-founding](superseded-member-blocks-founding.md) |
+| A lead, or a find in or during a fix | fixed | [lost-archive-is-undercounted](lost-archive-is-undercounted.md) |
+| A lead, or a find in or during a fix | fixed | [removal-without-room](removal-without-room.md) |
+| A lead, or a find in or during a fix | fixed | [removed-node-indexes-past-node-set](removed-node-indexes-past-node-set.md) |

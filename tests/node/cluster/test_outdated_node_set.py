@@ -13,6 +13,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.detection.round_trips import RoundTripEstimator
 from coframe.node.etcd import supervisor_state
 from coframe.node.etcd.guard import MemberStatus
+from coframe.node.etcd.leader_rules import list_election_candidates, select_connecting_leader
 from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_api import OtherNodeError, fetch_status
 from coframe.node.etcd.supervisor_state import SupervisorState
@@ -92,3 +93,13 @@ async def test_node_of_0_5_0_is_named_and_counts_as_absent(pool_path, monkeypatc
     state, _ = create_supervisor(pool_path, monkeypatch, reply)
     assert (await state.poll_nodes())[1] == (OUTDATED if is_peer else None)
     assert ("nodes [1] run release 0.5.0" in (state.describe_identity_problem() or "")) == (not is_peer)
+
+
+def test_rules_on_the_leader_accept_the_statuses_of_a_node_that_was_just_removed(pool_path):
+    """Its member's tasks run until the replica has noticed the smaller node set."""
+    create_pool(pool_path, build_untrained_definition(), 3)
+    settings = read_settings_file(pool_path / "node-2")
+    state = SupervisorState(NodeDirectory(pool_path / "node-2"), settings, Mock(), Mock())
+    state.adopt_node_set(build_node_set(4, settings.nodes[:1]))
+    assert list_election_candidates(2, state.list_statuses(), [0], 1.0) == []
+    assert select_connecting_leader(2, state.list_statuses()) is None

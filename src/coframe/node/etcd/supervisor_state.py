@@ -169,9 +169,10 @@ class SupervisorState:
 
     def list_statuses(self) -> list[MemberStatus | None]:
         """Return the own status, and the other nodes' replies to their last probe. It reads no file."""
-        own = self._build_link_status()
-        statuses = enumerate(self._links.list_statuses(self.node_set.nodes))
-        return [own if index == self.settings.node_index else status for index, status in statuses]
+        statuses, index = self._links.list_statuses(self.node_set.nodes), self.settings.node_index
+        statuses += [None] * (index + 1 - len(statuses))  # A removed node's member stops a moment after the change.
+        statuses[index] = self._build_link_status()
+        return statuses
 
     async def monitor_links(self) -> None:
         def has_changed(nodes: Sequence[NodeAddress]) -> bool:

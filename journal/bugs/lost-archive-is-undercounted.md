@@ -1,0 +1,14 @@
+# After an archive's loss, the status counted few of the lost blobs
+
+**Found by:** a model testing the operator's tools, twice.
+
+**How it showed.** The status said that 13 blobs were lost, while a backup lacked 97.
+
+**Cause.** The count is the sum over the checked rounds. A round that is only in the archive is checked again by the scrubber, at most 16 of them in a scrub, and one loss led to no other check.
+
+**Fix.** With an archive, a round that lacks more blobs than before, or whose absent blobs first count as lost, has all ended rounds checked again. What those checks find starts no further pass.
+Until they have ended, or while one has an error, the status says "At least".
+
+**Tests.** `tests/storage/blobs/test_archive_markers.py`: `test_one_blob_that_the_archive_lacks_has_every_evicted_round_counted` counted 1 of 5 without the fix.
+
+**Cost.** After a new loss, one check of each round, as after a node's start. The status allows no failure meanwhile.
