@@ -6,7 +6,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import aiohttp
-import pytest
 from msgspec.structs import replace
 
 from coframe.client.http_session import create_session
