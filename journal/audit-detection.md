@@ -2,6 +2,13 @@
 
 [The threat model](../docs/threat-model.md) has the bounds, the lowest rate of each kind of forgery and the commands. This entry keeps all variants.
 
+## Measured again for 0.6.0
+
+`python -m benchmarks.audit --real-audits 2` repeated all 195 forgeries on `small` and 78 on `full`. Every cell of the detection tables below is unchanged, except three of `full`:
+`tensor x 16` is 299, the fitted mixture 39, and stale weights 299. The checks' seeds and the inputs are fixed, so this shows that the audit has not changed, and is no independent sample.
+The search below gave the same rates, and 0 of 10,000 honest audits on `small` were refused. With 500 steps on `full`, 291 audits refused 2% of chosen weights, 299 noise in one step, 54 the fitted mixture and 73 forged operand units.
+The costs, `large` and the table of harm were not measured again.
+
 ## The search for the worst pattern
 
 The search tries rows, columns, rectangles, units, layers and random weights from every layer, and rectangles of steps and units in every

@@ -51,6 +51,17 @@ The cap treats an organization's mean as one delta, but the mean of k deltas has
 remaining squared weights, and not 50% (calculated, not measured on deltas). A cap on the root of each organization's summed squares would restore that bound. But it lowers the lone sites, and leaves the
 large organization √k times their weight, which is control for sites. The pool keeps equal control, and [the manual](../docs/access.md) states the limit.
 
+We later built both alternatives (`experiments/organization_masks.py`, `small`), with a reader and a target of one site each. The improvements are of 6 rounds, as the mean of two seeds.
+
+| Rule | The target's share, beside 4 sites; 16 | The organization's weight | Improvement beside 4 honest sites | If they shuffle 30% of their actions |
+|---|---|---|---|---|
+| The product | 79%; 96% | 33% | 0.064 | 0.029 |
+| A cap on the summed squares | 57%; 62% | 46%; 63% | 0.070 | 0.020 |
+| One delta of each organization | 51%; 46% | 33% | 0.038 | 0.027 |
+
+So real deltas confirm the calculation. The cap restores the bound at 4 sites, but gives 16 sites of one operator most of the weight. One delta keeps both the bound and the control, and loses 40% of the improvement.
+Rotating that delta would vary the sites' shares, which [shows their floor plans](steady-shares.md); that was not run. Neither was adopted.
+
 A site cannot check that a quorum had enough organizations: any signed count would tell it when a site of a large organization is absent. It checks the number of deltas, and leaves the rest to the auditors.
 The administrator says who belongs together, so none of this protects against an administrator.
 

@@ -34,7 +34,17 @@ A mask has a further fault, which we derived and did not run. Any member can cau
 three sites left after round 3 and three joined in round 5. The error followed that without steady shares until round 18 (0.627), and then rose to 0.664, above the genesis. After 20 rounds, 30% to 42% of the improvement remained, on three round seeds.
 A faster fade would limit that, but leave less of the pool's drift to hide the plan. We changed neither, and both now have an expected-failure test.
 
-Not tried: each site could reweight its own examples by a secret smooth function of the state, and draw a new one at each event. That costs no site its weight, and its mixtures would not span whole plans. It changes the sampling that the memorization figures rest on.
+**Reweighted examples halve the leak, and do not end it.** In `experiments/example_reweighting.py`, every site moves, in step with the event, from uniform sampling to a secret smooth weighting of the robot's position. That costs no site its weight.
+The emulation is the one above, on seed 91 and format version 6.
+
+| Standard deviation of the log weights | Effective share of a site's logs | The site leaves | It joins |
+|---|---|---|---|
+| 0, the product | 100% | 5; 0.90 | 2; 0.86 |
+| 0.7 | 70% | 2; 0.83 | 1; 0.75 |
+| 1.5 | 28% | 3; 0.74 | 0; 0.76 |
+
+We did not adopt it. Plans still match, against a method that was not adapted to it, and the memorization figures rest on distinct transitions, of which a site would lose 30% or more.
+The emulation also favors the rule: it knows the robot's true position, and the time of the event, neither of which a real site is told.
 
 ## Pools without turnover
 
@@ -50,7 +60,7 @@ The two matches are of sites whose shares did not vary. The six sites whose shar
 
 **The scene rule** removes one direction of the light, the exposure. So we varied the white balance by episode, and searched in that color (`second_scene.py --color-change`, 12 revisions).
 With red and blue gains from 50% (seed 53, one shadow pool) and from 30% (seed 64, three), the true directions scored 1.6 to 3.5 and 2.4 to 4.7, and the search recovered 0 of 10 plans.
-So a trace remains, below what an unremoved exposure had (5.2 to 11.6). A second scene of 5% scored −0.4 to 1.9 on seed 65, with 0 of 10.
+So a trace remains, below what an unremoved exposure had (5.2 to 11.6). [Later seeds](learning-attempts.md#the-color-of-the-light) showed two plans. A second scene of 5% scored −0.4 to 1.9 on seed 65, with 0 of 10.
 
 ## The learning at 5 steps
 

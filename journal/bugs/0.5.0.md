@@ -175,7 +175,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 13 | open in part | [restore-limits](restore-limits.md) |
 | known 14 | open | [audit-sampling](audit-sampling.md) |
 | known 15 | open | [audit-sampling](audit-sampling.md) |
-| known 16 | open | [group-limits](../group-limits.md) |
+| known 16 | open | [group-limits](../group-limits.md), [learning-attempts](../learning-attempts.md) |
 | known 17 | open in part | [repeated-processor-error](repeated-processor-error.md) |
 | known 18 | open | [second-challenge-after-rollback](second-challenge-after-rollback.md) |
 | known 19 | fixed | [fills-undo-learning](fills-undo-learning.md) |
@@ -195,7 +195,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 33 | fixed in version 6 | [one-host-knows-audit-seeds](one-host-knows-audit-seeds.md) |
 | known 34 | open | [host-drops-unused-change](host-drops-unused-change.md) |
 | known 35 | open | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
-| known 36 | open | [turnover](../turnover.md) |
+| known 36 | open | [turnover](../turnover.md), [learning-attempts](../learning-attempts.md) |
 | known 37 | open | [organizations](../organizations.md) |
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
 | known 39 | fixed | [trial-lifts-other-limits](trial-lifts-other-limits.md) |
@@ -217,7 +217,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 55 | fixed in version 6 | [late-audits](../late-audits.md), [faulty-receivers](../faulty-receivers.md) |
 | known 56 | fixed in part | [coalition-penalizes-honest-sites](coalition-penalizes-honest-sites.md) |
 | known 57 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |
-| known 58 | open | [honest-weights](../honest-weights.md) |
+| known 58 | open | [honest-weights](../honest-weights.md), [learning-attempts](../learning-attempts.md) |
 | known 59 | open in part | [late-audits](../late-audits.md), [unrestorable-files-time-out-audit](unrestorable-files-time-out-audit.md), [unreadable-settings-time-out-audit](unreadable-settings-time-out-audit.md) |
 | known 60 | open in part | [wrong-monotonic-clock](wrong-monotonic-clock.md) |
 | known 61 | open | [raised-retention-reports-loss](raised-retention-reports-loss.md), [replacement-of-earlier-release-reports-loss](replacement-of-earlier-release-reports-loss.md) |
@@ -226,7 +226,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 64 | open | [checking-node-gil](../checking-node-gil.md) |
 | known 65 | open | [standby-takeover](../standby-takeover.md) |
 | known 66 | fixed in part | [closing-at-full-size](../closing-at-full-size.md) |
-| known 67 | open | [eased-tests](eased-tests.md) |
+| known 67 | open | [eased-tests](eased-tests.md), [learning-attempts](../learning-attempts.md) |
 | known 68 | open | [kubernetes](../kubernetes.md) |
 | known 69 | fixed: `tests/test_known_issues.py` |  |
 | known 70 | fixed | [old-node-copy-gets-no-chain](old-node-copy-gets-no-chain.md) |

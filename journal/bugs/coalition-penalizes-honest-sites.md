@@ -24,6 +24,18 @@
 
 The worst case is unchanged, but two seeds lose 6 and 10 points. The figures of version 5 are those of its manual, and the attacks were not adapted to the new rule.
 
+The repetitions can also spare a real coalition. Beside the expected failure's unusual site, the tests' made-up attack on the agreement gets the full penalty in version 5, and keeps 0.97 of its weight in version 6.
+Without that site, both versions penalize it. We did not try this with trained deltas.
+
 **Open.** An unusual honest site on the same side as a real coalition still shares its penalty.
+
+We tried to spare each site that was as far out in an earlier round without a group (`experiments/spared_outliers.py`, on the tests' made-up sketches). A coalition can earn that exemption, by sending a few members ahead.
+
+| A coalition of 6 that reverses the update | The product | The rule, with 0 members ahead | 1 | 2 |
+|---|---|---|---|---|
+| The unusual site's weight | 0.31 | 1.00 | 1.00 | 1.00 |
+| The coalition's mean weight | 0.31 | 0.31 | 0.43 | 0.54 |
+
+One that overshoots can send three ahead, and keeps 0.66. So the rule trades one honest site's weight for twice the coalition's, and was not adopted. In the three new runs of the adapted attack on `small`, no honest site had a penalty.
 
 **Tests.** `test_copies_among_the_highest_agreements_cause_no_penalty_for_the_lowest`, and the expected failure `test_coalition_causes_no_penalty_for_an_unusual_honest_site`, in `tests/aggregation/test_reputation.py`

@@ -17,7 +17,7 @@ The fit spent this gain on weakening one color.
 | Half the contrast | 6 | 0.58 to 0.76 | 1 | 5 | 4 |
 | Twice the contrast | 6 | 0.67 to 0.79 | 0 | 3 | 2 |
 
-Our first guess was a minimum gain in the pixel error. It is 0.85 to 0.89 in all three views, because that error ignores the contrast. For the same reason, always requiring a gain over the smoothing would end the adapters for a wrong contrast.
+Our first guess was a minimum gain in the pixel error. Its factor is about 0.88 in all three views, because that error ignores the contrast. For the same reason, always requiring a gain over the smoothing would end the adapters for a wrong contrast.
 The factor 0.7 was chosen on these figures. The recordings of [the earlier measurements](../camera-adapter.md#results) were not available; half the contrast had factors of about 0.3 to 0.4 there.
 
 **Test.** `tests/site/test_camera_adapter.py::test_smoothing_justifies_no_adapter_for_the_public_view`, with another model and warehouse.
