@@ -37,7 +37,7 @@ Time cannot tell the two apart. The answer can: only the honest site has one tha
 | Rounds until a forger that overloads the API workers is suspended, in the simulator | 18 | 3 |
 | An honest site that is delayed in 18 rounds | Suspended | No offense |
 
-**Tests.** `tests/deterministic/test_late_audits.py`, `tests/protocol/test_standings.py`, and on three real nodes with both replays `tests/administration/test_late_audit.py`. Honest sites and forgers send late answers in every simulated schedule.
+**Tests.** `tests/deterministic/test_late_audits.py`, `tests/protocol/test_standings.py`, and on three real nodes with both replays `tests/administration/test_late_audit.py`. Honest sites and forgers send late answers in the simulated schedules, except in the profile `recovery`.
 
 ## Cost
 
