@@ -194,7 +194,7 @@ An ID names a tester's report and a number in it. The reports named `second` and
 | known 32 | open | [floor-plan-disclosure](floor-plan-disclosure.md) |
 | known 33 | fixed in version 6 | [one-host-knows-audit-seeds](one-host-knows-audit-seeds.md) |
 | known 34 | open | [host-drops-unused-change](host-drops-unused-change.md) |
-| known 35 | open | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
+| known 35 | fixed | [removed-disk-offers-keys](removed-disk-offers-keys.md) |
 | known 36 | open | [turnover](../turnover.md), [learning-attempts](../learning-attempts.md) |
 | known 37 | open | [organizations](../organizations.md) |
 | known 38 | fixed in version 6 | [late-audits](../late-audits.md), [overload-excuses-withheld-answer](overload-excuses-withheld-answer.md) |

@@ -3,13 +3,14 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
+from coframe.admin.retired_certificates import compute_current_cutoff, read_cutoffs
 from coframe.admin.root_key import RootKeyFile, RootKeyRecord, create_root_key, wait_for_root_key
 from coframe.client.credentials import confirm_root
 from coframe.client.log_file import LogFile
@@ -32,7 +33,7 @@ from coframe.protocol.key_changes import (
     is_forked_chain,
     merge_chains,
 )
-from coframe.protocol.key_offers import is_offer_authentic
+from coframe.protocol.key_offers import is_offer_authentic, is_offer_retired, merge_cutoffs
 from coframe.protocol.members import Role
 from coframe.protocol.sealing import PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
@@ -69,11 +70,20 @@ async def request_node_keys(client: PoolClient, node_indices: Collection[int]) -
     return request.request_id
 
 
-async def _collect_new_keys(client: PoolClient, node_indices: Collection[int]) -> dict[int, PublicKeys]:
+def omit_retired_offers(status: KeyStatus, cutoffs: Mapping[str, int]) -> KeyStatus:
+    if status.chain is None or status.chain.key_set.message.api_authority is None:  # No certificate was verified.
+        return status
+    offers = tuple(offer for offer in status.pending_offers if not is_offer_retired(offer, cutoffs))
+    return msgspec.structs.replace(status, pending_offers=offers)
+
+
+async def _collect_new_keys(
+    client: PoolClient, node_indices: Collection[int], cutoffs: Mapping[str, int]
+) -> dict[int, PublicKeys]:
     """Return the keys that the nodes generate within ``OFFER_TIMEOUT_S``. No earlier copy of a disk has them."""
     request_id, deadline = await request_node_keys(client, node_indices), time.monotonic() + OFFER_TIMEOUT_S
     while True:
-        offers = (await fetch_key_status(client)).offers
+        offers = omit_retired_offers(await fetch_key_status(client), cutoffs).offers
         keys = {index: offer.keys for index, offer in offers.items() if offer.request_id == request_id}
         if keys.keys() >= set(node_indices) or time.monotonic() >= deadline:
             return keys
@@ -118,6 +128,23 @@ class RootSession:
         self.status, self.chain = status, chain
         self.root_keys = file.find_keys(chain)
 
+    def read_cutoffs(self) -> tuple[dict[str, int], dict[str, int]]:
+        """Return the ``certificate_cutoffs`` and the ``removal_cutoffs`` from which the next key set starts."""
+        stored = self.root_keys.unseal_secrets(self.chain.key_set.message.sealed_secrets)
+        local_cutoffs = read_cutoffs(self._client.credentials.directory)
+        return merge_cutoffs(stored.certificate_cutoffs or {}, local_cutoffs), stored.removal_cutoffs or {}
+
+    def _add_cutoffs(self, change: KeySetChange) -> KeySetChange:
+        if change.api_authority is not None:  # The previous authority's certificates no longer verify.
+            return replace(change, certificate_cutoffs={}, removal_cutoffs={})
+        (certificate_cutoffs, removal_cutoffs), count = self.read_cutoffs(), len(self.chain.key_set.message.nodes)
+        removed = {
+            str(index): max(compute_current_cutoff(), certificate_cutoffs.get(str(index), 0) + 1)
+            for index in range(change.node_count or count, count)
+        }
+        kept = removal_cutoffs if change.removal_cutoffs is None else change.removal_cutoffs
+        return replace(change, certificate_cutoffs=certificate_cutoffs, removal_cutoffs=merge_cutoffs(kept, removed))
+
     async def apply_change(self, change: KeySetChange, rotates_root: bool = False) -> TrustChain:
         next_keys = PrivateKeys.generate() if rotates_root else None
         revoked_offers = {
@@ -126,7 +153,7 @@ class RootSession:
             if index >= self.status.node_count or change.node_keys.get(index, offer.keys) is None
         }
         change = replace(
-            change,
+            self._add_cutoffs(change),
             revoked_offers=revoked_offers,
             is_recovering=self.status.is_recovering,
             is_previous_unlogged=self.status.is_recovering and not self._has_logged_key_set(),
@@ -266,11 +293,12 @@ async def rotate_node_keys(client: PoolClient, root_key_path: Path, node_indices
     """Certify a new key of each of ``node_indices``, by default of every node, and revoke the previous ones."""
     async with open_root_session(client, root_key_path) as session:
         session.check_node_indices(indices := set(node_indices or range(session.status.node_count)))
-        keys = await _collect_new_keys(client, indices)
+        keys = await _collect_new_keys(client, indices, merge_cutoffs(*session.read_cutoffs()))
         if missing := sorted(indices - keys.keys()):
             raise CoframeError(
                 f"nodes {missing} generated no key within {OFFER_TIMEOUT_S:g} s, so no key was changed. Start them, "
-                "with their keys/ from the pool directory if they have missed `rotate-api-authority`. Or name the "
+                "with keys/ from `rotate-certificates` if they were removed or replaced, or with their keys/ from the "
+                "pool directory if they have missed `rotate-api-authority`. Or name the "
                 "other nodes with --node, and revoke a lost node's key with `coframe pool revoke-node-key`"
             )
         return await session.apply_change(KeySetChange(keys))
@@ -322,7 +350,7 @@ async def create_first_root(client: PoolClient, root_key_path: Path) -> KeyStatu
         if (chain := file.record.chain) is None and (status := await fetch_key_status(client)).chain is None:
             root = build_first_root(keys := file.get_first_keys())
             root = merge_signatures([root, await _sign_first_root(client, root.message)])
-            if not (node_keys := await _collect_new_keys(client, range(status.node_count))):
+            if not (node_keys := await _collect_new_keys(client, range(status.node_count), {})):
                 raise CoframeError(f"no node generated a key within {OFFER_TIMEOUT_S:g} s; see the nodes' logs")
             identity = client.credentials.identity
             change = KeySetChange(

@@ -97,7 +97,7 @@ async def rotate_api_authority(client: PoolClient, pool_directory: Path, root_ke
         authorities.save(pool_directory)
         key_pairs = {}
         for directory, settings, other_hosts in _list_certified_nodes(pool_directory):
-            key_pair = issue_api_certificate(settings, authorities.api, other_hosts).encode_pem()
+            key_pair = issue_api_certificate(settings, authorities, other_hosts).encode_pem()
             write_file_atomically(directory.api_key_pair_path, key_pair, PRIVATE_FILE_MODE)
             key_pairs[str(settings.node_index)] = key_pair.decode()
         certificate = authorities.api.encode_certificate().decode()

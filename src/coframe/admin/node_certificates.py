@@ -7,11 +7,18 @@ from pathlib import Path
 
 import msgspec
 
-from coframe.admin.key_changes import fetch_key_status, needs_checkpoint, open_root_session, request_node_keys
+from coframe.admin.key_changes import (
+    fetch_key_status,
+    needs_checkpoint,
+    omit_retired_offers,
+    open_root_session,
+    request_node_keys,
+)
 from coframe.client.transport import PoolClient
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.key_changes import KeySetChange, KeyStatus, get_default_region
-from coframe.protocol.trust import KeySet
+from coframe.protocol.key_offers import merge_cutoffs
+from coframe.protocol.trust import KeySet, TrustChain
 
 
 async def require_root_key(client: PoolClient, root_key_path: Path) -> None:
@@ -32,6 +39,11 @@ def _plan_change(status: KeyStatus, regions: Mapping[int, str]) -> KeySetChange 
     if not keys and has_regions and certified_count == status.node_count:
         return None
     return KeySetChange(keys, regions, node_count=status.node_count)
+
+
+def _has_returned_node(chain: TrustChain, min_node_count: int | None) -> bool:
+    """Another command may have added the nodes of a cancelled removal to the key set, without their keys."""
+    return any(node.keys is None for node in chain.key_set.message.nodes[1 : min_node_count or 0])
 
 
 def _check_change(key_set: KeySet, change: KeySetChange, min_node_count: int | None) -> None:
@@ -57,6 +69,7 @@ async def update_node_certificates(
 
     ``regions`` are those of added nodes. With None, a node that returns after a cancelled removal keeps its region.
     Only a caller that knows the pool to have shrunk, to at least ``min_node_count`` nodes, can lower the threshold.
+    That caller also vouches for those nodes, so their certificates outlast a cancelled removal.
     The root key is read only if the key set changes.
     """
     status = await fetch_key_status(client)
@@ -65,11 +78,17 @@ async def update_node_certificates(
         with suppress(CoframeError):
             async with open_root_session(client, root_key_path) as session:
                 status = session.status
-    if _plan_change(status, regions or {}) is None and not (status.chain and needs_checkpoint(status.chain)):
+    is_needed = status.chain and (needs_checkpoint(status.chain) or _has_returned_node(status.chain, min_node_count))
+    if _plan_change(status, regions or {}) is None and not is_needed:
         return
     async with open_root_session(client, root_key_path) as session:
-        if (change := _plan_change(session.status, regions or {})) is None:
+        certificate_cutoffs, removal_cutoffs = session.read_cutoffs()
+        kept_count = min(min_node_count or 0, session.status.node_count)
+        remaining = {index: cutoff for index, cutoff in removal_cutoffs.items() if int(index) >= kept_count}
+        status = omit_retired_offers(session.status, merge_cutoffs(certificate_cutoffs, remaining))
+        if (change := _plan_change(status, regions or {})) is None and remaining == removal_cutoffs:
             return
+        change = replace(change or KeySetChange(), removal_cutoffs=remaining)
         key_set = session.chain.key_set.message
         _check_change(key_set, change, min_node_count)
         if added_indices := range(len(key_set.nodes), change.node_count or 0):

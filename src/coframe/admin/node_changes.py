@@ -13,6 +13,7 @@ from coframe.admin.pool_directory import (
     issue_node_certificates,
     list_node_directories,
     load_current_authorities,
+    retire_certificates,
     write_node_directory,
 )
 from coframe.admin.ports import allocate_loopback_address, is_local
@@ -152,6 +153,10 @@ async def add_nodes(
         _check_unused_directory(NodeDirectory(path), _read_directory_id(pool_directory))
     running = await fetch_node_storage(client)
     options = {node_index: _choose_settings(pool_directory, node_index, running) for node_index in paths}
+    check_pool_directory(client, pool_directory)
+    # The directory of a pending request may already run on its host.
+    new_indices = [index for index in paths if current.target[index : index + 1] != (target[index],)]
+    retire_certificates(pool_directory, new_indices, client.credentials.directory)
     node_set = await _request_target(client, pool_directory, current, tuple(target))
     for node_index, path in paths.items():
         _write_node(pool_directory, node_set, node_index, options[node_index], path)
@@ -248,6 +253,7 @@ def write_replacement_node(
     output_directory: Path,
     running: NodeStorage | None = None,
     keeps_address: bool = False,
+    credentials_directory: Path | None = None,
 ) -> None:
     """Write a node directory with the last requested address, new key pairs and no data. The pool need not be running.
 
@@ -259,6 +265,7 @@ def write_replacement_node(
     _check_output_directory(pool_directory, output_directory)
     options = _choose_settings(pool_directory, node_index, running)
     _start_replacement(output_directory)
+    retire_certificates(pool_directory, [node_index], credentials_directory)
     _write_node(pool_directory, node_set, node_index, options, output_directory, keeps_address)
     _finish_replacement(output_directory)
 
@@ -275,6 +282,7 @@ async def move_node(
     target = (*current.target[:node_index], address, *current.target[node_index + 1 :])
     node_set = await _request_target(client, pool_directory, current, target)
     _start_replacement(output_directory)
+    retire_certificates(pool_directory, [node_index], client.credentials.directory)
     _write_node(pool_directory, node_set, node_index, options, output_directory)
     # The administrator's copy is the source of the node's future certificates.
     copy = NodeDirectory(get_node_directory(pool_directory, node_index))

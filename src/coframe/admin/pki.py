@@ -77,9 +77,9 @@ def _build_host_name(host: str) -> x509.GeneralName:
 
 
 def _start_certificate(
-    common_name: str, private_key: ec.EllipticCurvePrivateKey, is_authority: bool
+    common_name: str, private_key: ec.EllipticCurvePrivateKey, is_authority: bool, min_expiry_s: int = 0
 ) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
+    expiry = datetime.now(UTC) + (AUTHORITY_LIFETIME if is_authority else CERTIFICATE_LIFETIME)
     key_usage = x509.KeyUsage(
         digital_signature=not is_authority,
         content_commitment=False,
@@ -97,7 +97,7 @@ def _start_certificate(
         .public_key(private_key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(VALIDITY_START)
-        .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else CERTIFICATE_LIFETIME))
+        .not_valid_after(max(expiry, datetime.fromtimestamp(min_expiry_s, UTC)))
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()), critical=False)
@@ -154,13 +154,15 @@ def backdate_authority(authority: KeyPair) -> KeyPair:
     return KeyPair(builder.sign(authority.private_key, hashes.SHA256()), authority.private_key)
 
 
-def issue_certificate(authority: KeyPair, common_name: str, hosts: Iterable[str], is_client: bool) -> KeyPair:
+def issue_certificate(
+    authority: KeyPair, common_name: str, hosts: Iterable[str], is_client: bool, min_expiry_s: int = 0
+) -> KeyPair:
     """Return a new server key pair for ``hosts``. With ``is_client``, it also authenticates as a client."""
     private_key = ec.generate_private_key(ec.SECP256R1())
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_client else [])]
     authority_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.private_key.public_key())
     builder = (
-        _start_certificate(common_name, private_key, is_authority=False)
+        _start_certificate(common_name, private_key, is_authority=False, min_expiry_s=min_expiry_s)
         .issuer_name(authority.certificate.subject)
         .add_extension(x509.SubjectAlternativeName(map(_build_host_name, dict.fromkeys(hosts))), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)

@@ -1,8 +1,11 @@
 """Creates a pool: a directory for each node, the administrator's credentials and the certificate authorities."""
 
+import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -10,6 +13,7 @@ import msgspec
 from coframe.admin.founding import ADMINISTRATOR_NAME, create_chain, save_pool_id, sign_founding
 from coframe.admin.pki import KeyPair, create_authority, is_current_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
+from coframe.admin.retired_certificates import compute_current_cutoff, read_cutoffs, save_cutoffs
 from coframe.admin.root_key import check_regions, create_root_key, get_root_key_path, read_root_key
 from coframe.aggregation.definition import PoolDefinition
 from coframe.client.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_credentials
@@ -46,12 +50,14 @@ INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated command write 
 class Authorities(NamedTuple):
     api: KeyPair
     node: KeyPair
+    cutoffs: Mapping[str, int] = MappingProxyType({})  # No new API certificate expires before that of its node.
 
     def save(self, pool_directory: Path) -> None:
         directory = pool_directory / AUTHORITY_DIRECTORY_NAME
         create_directory(directory, PRIVATE_DIRECTORY_MODE)
         write_file_atomically(directory / "api.pem", self.api.encode_pem(), PRIVATE_FILE_MODE)
         write_file_atomically(directory / "node.pem", self.node.encode_pem(), PRIVATE_FILE_MODE)
+        save_cutoffs(directory, self.cutoffs)
         write_file_atomically(pool_directory / "api-ca.pem", self.api.encode_certificate(), PRIVATE_FILE_MODE)
 
 
@@ -61,7 +67,23 @@ def create_node_authority() -> KeyPair:
 
 def load_authorities(pool_directory: Path) -> Authorities:
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
-    return Authorities(*(KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem")))
+    api, node = (KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem"))
+    return Authorities(api, node, read_cutoffs(directory))
+
+
+def retire_certificates(pool_directory: Path, node_indices: Iterable[int], credentials_directory: Path | None) -> None:
+    """Let only those API certificates of ``node_indices`` offer a key that are issued after this call."""
+    directory = pool_directory / AUTHORITY_DIRECTORY_NAME
+    cutoffs = read_cutoffs(directory)
+    for index in node_indices:
+        expiry_s, path = 0, NodeDirectory(get_node_directory(pool_directory, index)).api_key_pair_path
+        with suppress(FileNotFoundError, CoframeError):  # The clock may have been set back since that was issued.
+            expiry_s = int(KeyPair.read_file(path).certificate.not_valid_after_utc.timestamp())
+        cutoffs[str(index)] = max(compute_current_cutoff(), expiry_s + 1, cutoffs.get(str(index), 0) + 1)
+    save_cutoffs(directory, cutoffs)
+    for path in filter(None, (credentials_directory, pool_directory / ADMIN_DIRECTORY_NAME)):
+        if (path / CREDENTIALS_FILE_NAME).exists() and os.access(path, os.W_OK):
+            save_cutoffs(path, cutoffs)
 
 
 def load_current_authorities(
@@ -117,9 +139,10 @@ def read_target_settings(pool_directory: Path, node_count: int | None = None) ->
     return [msgspec.structs.replace(read_settings_file(path), nodes=target) for path in paths]
 
 
-def issue_api_certificate(settings: NodeSettings, authority: KeyPair, other_hosts: Sequence[str] = ()) -> KeyPair:
+def issue_api_certificate(settings: NodeSettings, authorities: Authorities, other_hosts: Sequence[str] = ()) -> KeyPair:
     hosts = [settings.address.host, *other_hosts, *(settings.api_aliases or ())]
-    return issue_certificate(authority, format_certificate_name(settings.node_index), hosts, is_client=False)
+    name, cutoff = format_certificate_name(settings.node_index), authorities.cutoffs.get(str(settings.node_index), 0)
+    return issue_certificate(authorities.api, name, hosts, is_client=False, min_expiry_s=cutoff)
 
 
 def issue_node_certificates(
@@ -130,7 +153,7 @@ def issue_node_certificates(
         format_certificate_name(settings.node_index),
         list(dict.fromkeys([settings.address.host, *other_hosts])),
     )
-    api_key_pair = issue_api_certificate(settings, authorities.api, other_hosts)
+    api_key_pair = issue_api_certificate(settings, authorities, other_hosts)
     node_key_pair = issue_certificate(authorities.node, name, hosts, is_client=True)
     write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_key_pair_path, node_key_pair.encode_pem(), PRIVATE_FILE_MODE)

@@ -9,7 +9,7 @@ from msgspec import UNSET, UnsetType, structs
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.challenges import derive_region_key
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
-from coframe.protocol.key_offers import KeyOffer
+from coframe.protocol.key_offers import KeyOffer, merge_cutoffs
 from coframe.protocol.sealing import KeySetSecrets, PrivateKeys, PublicKeys
 from coframe.protocol.signatures import Signed, Signer, merge_signatures
 from coframe.protocol.trust import (
@@ -81,6 +81,8 @@ class KeySetChange:
     is_previous_unlogged: bool = False  # No log may have an entry of the previous key set.
     anchor_hash: str | None = None
     min_number: int = 0  # Of the key set. The root has signed lower ones for another copy of the pool.
+    certificate_cutoffs: Mapping[str, int] | None = None  # Each replaces that field of ``KeySetSecrets``.
+    removal_cutoffs: Mapping[str, int] | None = None
 
 
 def get_default_region(node_index: int) -> str:
@@ -150,6 +152,9 @@ def _sign_key_set(
         else change.root_request_signatures or UNSET,
         region_keys if any(region_keys) else UNSET,
     )
+    for name in ("certificate_cutoffs", "removal_cutoffs"):
+        cutoffs = getattr(previous_secrets if getattr(change, name) is None else change, name)
+        content = structs.replace(content, **{name: dict(cutoffs) if cutoffs else UNSET})
     sealed_secrets = {keys.signing_key: keys.seal_secrets(content) for keys in root.keys} | {
         node.keys.signing_key: node.keys.seal_secrets(
             content.select_node(index).select_region(node.region, set(regions))
@@ -246,6 +251,8 @@ def merge_chains(chain: TrustChain, forked: TrustChain, root_keys: PrivateKeys) 
         node_count=node_count,
         is_recovering=True,
         min_number=own.number + 1,
+        certificate_cutoffs=merge_cutoffs(*(item.certificate_cutoffs or {} for item in (own_secrets, other_secrets))),
+        removal_cutoffs=merge_cutoffs(*(item.removal_cutoffs or {} for item in (own_secrets, other_secrets))),
     )
     region_keys = tuple(dict.fromkeys([*(own_secrets.region_keys or ()), *(other_secrets.region_keys or ())]))
     merged_secrets = structs.replace(

@@ -2,8 +2,12 @@
 
 Any node can answer the holder of the root key, and could offer keys of its own for the nodes of other regions. So an
 offer is signed with the key of the API certificate that the administrator has issued for the node's index.
+
+A cutoff, by decimal node index, is a Unix time in seconds. The certificates of that index that expire before it are
+retired: they were issued for a node that has since been removed or replaced.
 """
 
+from collections.abc import Mapping
 from contextlib import suppress
 from typing import Literal
 
@@ -67,6 +71,17 @@ def _find_issuer(offer: KeyOffer, authority: x509.Certificate) -> x509.Certifica
             if successor.extensions.get_extension_for_class(x509.BasicConstraints).value.ca:
                 return successor
     return authority
+
+
+def merge_cutoffs(*items: Mapping[str, int]) -> dict[str, int]:
+    return {index: max(other.get(index, 0) for other in items) for item in items for index in item}
+
+
+def is_offer_retired(offer: KeyOffer, cutoffs: Mapping[str, int]) -> bool:
+    """``offer`` must be authentic."""
+    if (cutoff := cutoffs.get(str(offer.node_index))) is None:
+        return False
+    return x509.load_der_x509_certificate(offer.certificate).not_valid_after_utc.timestamp() < cutoff
 
 
 def is_offer_authentic(offer: KeyOffer, api_authority: str) -> bool:

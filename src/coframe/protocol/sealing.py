@@ -11,7 +11,15 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.data_keys import DataKey
-from coframe.protocol.encoding import Digest, Message, PositiveCount, decode_message, derive_bytes, encode_message
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    Message,
+    PositiveCount,
+    decode_message,
+    derive_bytes,
+    encode_message,
+)
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.signatures import SigningKey
 
@@ -37,6 +45,9 @@ class KeySetSecrets(Message, frozen=True):
     root_request_signatures: tuple[str, ...] | UnsetType = UNSET
     # Of the recent key sets, oldest first, for the open round and late audits. Each is empty with one region.
     region_keys: tuple[tuple[RegionKey, ...], ...] | UnsetType = UNSET
+    # See ``key_offers``. Only the root gets them. A cancelled removal deletes its items of ``removal_cutoffs``.
+    certificate_cutoffs: dict[str, Count] | UnsetType = UNSET
+    removal_cutoffs: dict[str, Count] | UnsetType = UNSET
 
     @property
     def data_key_versions(self) -> dict[str, int]:
@@ -53,7 +64,9 @@ class KeySetSecrets(Message, frozen=True):
 
     def select_node(self, node_index: int) -> "KeySetSecrets":
         key_pairs = {index: key_pair for index, key_pair in self.api_key_pairs.items() if index == str(node_index)}
-        return replace(self, api_key_pairs=key_pairs, api_authority=UNSET)
+        return replace(
+            self, api_key_pairs=key_pairs, api_authority=UNSET, certificate_cutoffs=UNSET, removal_cutoffs=UNSET
+        )
 
     def select_region(self, region: str, current_regions: Set[str]) -> "KeySetSecrets":
         """A later region gets none of a key set's secrets, unless fewer than two of that set's regions remain."""

@@ -406,7 +406,9 @@ def replace_node(
         elif node_changes.format_host(address) == node_changes.format_host(previous_address):
             keeps_address = run_with_client(credentials, _is_pool_unavailable)
     if address is None or keeps_address:
-        node_changes.write_replacement_node(pool_directory, node_index, output_directory, running, keeps_address)
+        node_changes.write_replacement_node(
+            pool_directory, node_index, output_directory, running, keeps_address, credentials
+        )
         if previous_address is not None and running is None:
             _report_requested_change(node_index, previous_address, keeps_address)
     else:

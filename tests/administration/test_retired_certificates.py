@@ -1,0 +1,136 @@
+"""The disk of a removed or replaced node keeps a valid API certificate, but gets no key certified."""
+
+import shutil
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.admin import key_changes, node_changes
+from coframe.admin.key_rotation import rotate_certificates
+from coframe.admin.node_certificates import update_node_certificates
+from coframe.admin.pool_directory import create_pool
+from coframe.admin.root_key import get_root_key_path
+from coframe.client.credentials import load_credentials
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.settings import read_node_set
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.key_changes import KEYS_PATH, KeyStatus
+from coframe.protocol.key_offers import KeyOffer, sign_offer
+from coframe.protocol.nodes import NODES_PATH, NodeSetStatus
+from coframe.protocol.sealing import PrivateKeys
+from coframe.protocol.trust import TRUST_PATH
+from tests.support.definitions import create_short_definition
+
+REQUEST_ID = "1" * 64
+
+
+@dataclass
+class FakeClient:
+    """The replies of a node that reports ``node_count`` and ``offers``."""
+
+    directory: Path
+    node_count: int = 5
+    offers: list[KeyOffer] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.use_credentials(self.directory / "admin")
+        self.chain, self.root_key_path = self.trust_root.chain, get_root_key_path(self.directory / "admin")
+
+    def use_credentials(self, directory: Path) -> None:
+        self.credentials = load_credentials(directory)
+
+    @property
+    def trust_root(self):
+        return self.credentials.trust_root
+
+    async def request(self, method, path, _, message=None):
+        if path == KEYS_PATH:
+            return KeyStatus(self.chain, tuple(self.offers), self.node_count)
+        if path == TRUST_PATH:
+            self.chain = message
+        elif path == NODES_PATH:
+            node_set = read_node_set(get_node_directory(self.directory, 0))
+            node_set = replace(node_set, nodes=node_set.nodes[:3], serving_count=3, target=node_set.nodes[:3])
+            return NodeSetStatus(node_set, None) if method == "GET" else replace(node_set, target=message.target)
+        return None
+
+    def read_key_pair(self, node_index: int) -> bytes:
+        return NodeDirectory(get_node_directory(self.directory, node_index)).api_key_pair_path.read_bytes()
+
+    async def is_certified(self, key_pair: bytes, node_index: int, is_rotation: bool = False) -> bool:
+        keys = PrivateKeys.generate().public_keys
+        self.offers = [sign_offer(KeyOffer(node_index, keys, REQUEST_ID, replaces_lost_key=True), key_pair)]
+        if not is_rotation:
+            await update_node_certificates(self, self.root_key_path)
+        else:
+            try:
+                await key_changes.rotate_node_keys(self, self.root_key_path, [node_index])
+            except CoframeError as error:
+                assert "generated no key" in str(error)
+        self.offers = []
+        return self.chain.key_set.message.get_node_keys(node_index) == keys
+
+    async def remove_nodes(self, node_count: int) -> None:
+        self.node_count = node_count
+        await update_node_certificates(self, self.root_key_path, None, node_count)
+
+
+@pytest.fixture
+def client(tmp_path, monkeypatch) -> FakeClient:
+    async def request_node_keys(*_: object) -> str:
+        return REQUEST_ID
+
+    async def fetch_node_storage(_: object) -> None:
+        return None
+
+    monkeypatch.setattr(key_changes, "request_node_keys", request_node_keys)
+    monkeypatch.setattr(key_changes, "OFFER_TIMEOUT_S", 0)
+    monkeypatch.setattr(node_changes, "fetch_node_storage", fetch_node_storage)
+    create_pool(tmp_path / "pool", create_short_definition(1), 5, True)
+    return FakeClient(tmp_path / "pool")
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+async def test_disk_of_a_removed_node_gets_no_key_certified(client, is_rotation):
+    removed = client.read_key_pair(4)
+    await client.remove_nodes(3)
+    client.node_count = 5  # One node's word.
+    for _ in range(2):  # The first command only extends the key set.
+        assert not await client.is_certified(removed, 4, is_rotation)
+    await node_changes.add_nodes(client, client.directory, node_count=5)
+    await client.remove_nodes(5)  # As `cluster up` does, which deletes the removal's cutoffs.
+    assert not await client.is_certified(removed, 4, is_rotation)
+    assert await client.is_certified(client.read_key_pair(4), 4, is_rotation)
+
+
+@pytest.mark.parametrize("has_concurrent_command", [False, True])
+async def test_node_of_a_cancelled_removal_is_certified(client, has_concurrent_command):
+    await client.remove_nodes(3)
+    if has_concurrent_command:
+        client.node_count = 5
+        await update_node_certificates(client, client.root_key_path)
+    await client.remove_nodes(5)
+    assert await client.is_certified(client.read_key_pair(4), 4)
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+async def test_disk_of_a_replaced_node_gets_no_key_certified(client, tmp_path, is_rotation):
+    other_credentials = shutil.copytree(client.directory / "admin", tmp_path / "other administrator")
+    key_pairs = [client.read_key_pair(2)]
+    for name in ("first", "second"):
+        node_changes.write_replacement_node(client.directory, 2, tmp_path / name)
+        key_pairs.append(NodeDirectory(tmp_path / name).api_key_pair_path.read_bytes())
+    for directory in (client.directory / "admin", other_credentials):  # The second has only the key set's record.
+        client.use_credentials(directory)
+        assert [await client.is_certified(item, 2, is_rotation) for item in key_pairs] == [False, False, True]
+    rotate_certificates(client.directory)
+    assert await client.is_certified(client.read_key_pair(2), 2, is_rotation)
+
+
+async def test_node_that_has_lost_only_its_signing_key_is_certified(client, tmp_path):
+    node_changes.write_replacement_node(client.directory, 2, tmp_path / "replacement")
+    await client.remove_nodes(3)
+    for _ in range(2):
+        assert await client.is_certified(client.read_key_pair(1), 1)
