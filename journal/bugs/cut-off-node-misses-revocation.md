@@ -1,11 +1,25 @@
-# Open: a node without a quorum accepts a revoked member for 30 s
+# `pool revoke` reported success while a cut-off node still accepted the member
 
 **Found by:** a model reading the project's own records (`known 41` of 0.5.0).
 
-**How it showed.** By reading. Such a node serves the head's weights and the status from its copy of the members. It serves no delta and takes no write.
+**How it showed.** With one node's etcd member suspended, `pool revoke` printed `Revoked`, and that node went on answering the member for up to 30 s. It served the head's weights and the status, but no delta, and took no write.
 
-**Cause.** `MAX_MEMBERSHIP_AGE_S` lets downloads continue through an election.
+**Cause.** `MAX_MEMBERSHIP_AGE_S` lets downloads continue through an election. That is a lease on the copy of the members, and the writer did not wait for it.
 
-**Why it is open.** A limit of 0 would fail every site's download in each election, and a node cannot know at once that it is cut off. A revocation would have to wait until every node has confirmed it or has stopped answering. That was not built. The same entry lists that a token cannot be revoked without its key, and that requests can be replayed with `tls = false`.
+**Fix.** `pool revoke`, `enroll --reissue` and the approval of a reissue then create a barrier, a counter in the metadata store. Each API worker confirms it once its copy equals a linearizable read from after the barrier. The command
+ends when every worker of every node has confirmed, or after 32 s, when the leases of the others have ended. It names the nodes for which it waits.
 
-**Test.** `tests/known_issues/test_withdrawn_access.py::test_node_without_a_quorum_authenticates_nobody`, an expected failure
+**Options that lost** (by reading).
+
+| Option | Why not |
+|---|---|
+| A lease of 0, which the earlier expected failure asked for | Every download fails in each election. |
+| The command asks each node's API | The kernel picks one of a node's workers for each connection. |
+| A refused connection counts as a stopped node | A firewall refuses too, while the member still reaches the node. |
+| Workers renew their leases in etcd, so that a long absence costs no wait | Idle writes, and a full metadata store would stop the downloads. |
+
+**Cost.** While a node is down, these commands take 32 s. The change itself applies on the other nodes at once, as before. Otherwise each worker reads the members once and writes one record.
+
+**Limits.** `POST /v1/admin/revocations` alone does not wait, nor does a member's rotation of its own key. The confirmations are unsigned. The same entry of 0.5.0 lists [further limits](documented-limits.md), which remain.
+
+**Tests.** `tests/node/test_revoked_reader.py::test_revocation_is_reported_only_once_no_node_accepts_the_member`, which replaces the expected failure, and `tests/node/test_member_barriers.py`

@@ -57,6 +57,7 @@ RECOVERY_ROUTES = WITNESS_ROUTES | {
     "GET /v1/admin/nodes": READERS,
     "GET /v1/admin/nodes/storage": ADMINISTRATORS,  # `replace-node` takes a refusal for a pool that is down.
     "GET /v1/admin/request-hash": ADMINISTRATORS,
+    "POST /v1/admin/member-barrier": ADMINISTRATORS,
     "POST /v1/admin/revocations": ADMINISTRATORS,
     "PUT /v1/admin/settings": ADMINISTRATORS,
     "POST /v1/admin/keys/requests": ADMINISTRATORS,

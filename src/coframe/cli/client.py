@@ -3,7 +3,7 @@
 import asyncio
 import os
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -13,6 +13,7 @@ import click
 
 from coframe.admin.administrator_log import follow_log
 from coframe.admin.founding import ensure_pool_founded
+from coframe.admin.member_barrier import wait_for_member_copies
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.network import load_network_settings
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
@@ -107,10 +108,25 @@ def run_with_client(
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
 
 
-def run_with_log(directory: Path, operation: Callable[[PoolClient], Awaitable[T]], awaits_sites: bool = False) -> T:
+def _report_unconfirmed_nodes(node_indices: Sequence[int], remaining_s: float) -> None:
+    nodes = f"nodes {list(node_indices)}" if node_indices else "the nodes"
+    click.echo(
+        f"The change is stored, but {nodes} have not confirmed it. "
+        f"Waiting up to {remaining_s:.0f} s, after which a node without a quorum accepts no key.",
+        err=True,
+    )
+
+
+def run_with_log(
+    directory: Path,
+    operation: Callable[[PoolClient], Awaitable[T]],
+    awaits_sites: bool = False,
+    withdraws_keys: Callable[[T], bool] = lambda _: False,
+) -> T:
     """Make an administrator's change, and keep its log entry in ``directory``.
 
     With ``awaits_sites``, also say whether enough sites have stored the entry for it to survive any loss of the disks.
+    If ``withdraws_keys`` is true of the result, return only once no node accepts a revoked or replaced key.
     """
 
     async def run_operation(client: PoolClient) -> T:
@@ -122,6 +138,8 @@ def run_with_log(directory: Path, operation: Callable[[PoolClient], Awaitable[T]
         else:
             if awaits_sites:
                 click.echo(DURABILITY_MESSAGES[durability].format(directory=directory), err=True)
+        if withdraws_keys(result):
+            await wait_for_member_copies(client, _report_unconfirmed_nodes)
         return result
 
     return run_with_client(directory, run_operation)

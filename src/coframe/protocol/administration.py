@@ -39,10 +39,12 @@ SETTINGS_PATH = "/v1/admin/settings"
 APPROVALS_PATH = "/v1/admin/approvals"
 REQUEST_HASH_PATH = "/v1/admin/request-hash"
 ADOPTIONS_PATH = "/v1/admin/adoptions"
+MEMBER_BARRIER_PATH = "/v1/admin/member-barrier"
 # A write to one of these names the request hash in its parameter ``after``, so it applies at most once and in order.
 ORDERED_PATHS = frozenset({MEMBERS_PATH, REINSTATEMENTS_PATH, ORGANIZATIONS_PATH, SETTINGS_PATH, APPROVALS_PATH})
 OWN_KEY_PATHS = frozenset({JOIN_PATH, MEMBER_KEY_PATH})
 MAX_CHANGED_MEMBER_COUNT = 500  # Of one request, so that an ordered one is one transaction.
+MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 PROOF_PADDING_BYTES = 512  # For each member. A proof's size is public.
 PROOF_PADDING_MARGIN = 16
 # Until a revision of this format version exists, nodes that knew only ``grants_read_access`` may have stored a change.
@@ -61,6 +63,13 @@ class Change(Message, frozen=True):
     @property
     def is_administrative(self) -> bool:
         return self.request.path not in OWN_KEY_PATHS
+
+
+class MemberBarrier(Message, frozen=True):
+    """A node that has confirmed it authenticates by every change of the members from before its creation."""
+
+    number: Count | None = None  # None in the request that creates one.
+    unconfirmed_nodes: tuple[Count, ...] = ()
 
 
 class CarryoverClaim(HashedMessage, frozen=True):

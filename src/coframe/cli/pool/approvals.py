@@ -19,6 +19,7 @@ from coframe.protocol.approvals import (
     list_settings_events,
 )
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.events import has_new_credentials
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.clock import format_time
 
@@ -32,10 +33,9 @@ async def _summarize_proposal(client: PoolClient, proposal: Proposal) -> Proposa
     return ProposalSummary(proposal.proposal_id, proposal.proposer, proposal.time_ms, descriptions)
 
 
-async def _fetch_proposals(client: PoolClient) -> dict[str, ProposalSummary]:
-    """Return them by their content's hash."""
+async def _fetch_proposals(client: PoolClient) -> list[tuple[Proposal, ProposalSummary]]:
     proposals = await client.request("GET", f"{PROPOSALS_PATH}?content=1", list[Proposal])
-    return {proposal.content_hash: await _summarize_proposal(client, proposal) for proposal in proposals}
+    return [(proposal, await _summarize_proposal(client, proposal)) for proposal in proposals]
 
 
 def _format_proposal(proposal: ProposalSummary) -> str:
@@ -47,24 +47,27 @@ def approve_proposal(proposal_id: str | None, credentials: Path, is_rejected: bo
     if proposal_id is None:
         if is_rejected:
             raise CoframeError("--reject needs the ID of a proposal")
-        proposals = list(run_with_client(credentials, _fetch_proposals).values())
+        proposals = [summary for _, summary in run_with_client(credentials, _fetch_proposals)]
         if as_json:
             print_json(proposals)
         else:
             click.echo("\n".join(map(_format_proposal, proposals)) or "No proposal is pending.")
         return
 
-    async def decide_proposal(client: PoolClient) -> ProposalSummary:
-        pending = {item.id: (content_hash, item) for content_hash, item in (await _fetch_proposals(client)).items()}
+    async def decide_proposal(client: PoolClient) -> tuple[Proposal, ProposalSummary]:
+        pending = {summary.id: (item, summary) for item, summary in await _fetch_proposals(client)}
         if (match := pending.get(proposal_id.strip().lower())) is None:
             raise CoframeError(
                 f"no proposal {proposal_id!r} is pending; the pending ones are: {', '.join(pending) or 'none'}"
             )
-        (content_hash, proposal), path = match, f"/v1/admin/{'rejections' if is_rejected else 'approvals'}"
-        await change_members(client, "POST", path, proposal.id, content=content_hash)
-        return proposal
+        proposal, path = match[0], f"/v1/admin/{'rejections' if is_rejected else 'approvals'}"
+        await change_members(client, "POST", path, proposal.proposal_id, content=proposal.content_hash)
+        return match
 
-    proposal = run_with_log(credentials, decide_proposal)
+    def withdraws_keys(match: tuple[Proposal, ProposalSummary]) -> bool:
+        return not is_rejected and any(old and has_new_credentials(old, new) for old, new in match[0].members)
+
+    _, proposal = run_with_log(credentials, decide_proposal, withdraws_keys=withdraws_keys)
     if as_json:
         print_json(proposal)
     else:

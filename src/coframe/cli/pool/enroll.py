@@ -60,7 +60,9 @@ def enroll_members(
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
     enrollments = run_with_log(
-        credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses)
+        credentials,
+        lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses),
+        withdraws_keys=lambda _: is_reissue,
     )
     if csv_path is not None:
         write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))

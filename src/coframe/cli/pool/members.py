@@ -19,7 +19,7 @@ from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
 
 def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> None:
 
-    async def put_revocations(client: PoolClient) -> None:
+    async def put_revocations(client: PoolClient) -> list[str]:
         members = await client.list_members()
         revoked = _resolve_names(members, names)
         if client.credentials.name in revoked:
@@ -40,13 +40,14 @@ def revoke_members(names: Sequence[str], credentials: Path, is_forced: bool) -> 
         config = await client.download_message(settings.config, PoolConfig)
         for batch in await client.split_members(revoked):
             await change_members(client, "POST", "/v1/admin/revocations", batch)
-        click.echo(f"Revoked: {', '.join(revoked)}")
         revoked_names, quorum = set(revoked), config.rounds.quorum
         count = count_organizations(item for item in members if item.is_active_site and item.name not in revoked_names)
         if count < quorum:
             click.echo(f"warning: {count} organizations remain and the quorum is {quorum}; no round can open", err=True)
+        return revoked
 
-    run_with_log(credentials, put_revocations, awaits_sites=True)
+    revoked = run_with_log(credentials, put_revocations, awaits_sites=True, withdraws_keys=bool)
+    click.echo(f"Revoked: {', '.join(revoked)}")
 
 
 async def _check_later_suspensions(client: PoolClient, credentials: Path, members: Sequence[Member]) -> None:

@@ -36,6 +36,7 @@ from coframe.node.http_buffers import build_reply
 from coframe.node.recovery.entry_content import attribute_entries
 from coframe.node.rpc import add_release_header
 from coframe.node.state.membership import build_caller_condition
+from coframe.protocol.administration import MAX_MEMBERSHIP_AGE_S
 from coframe.protocol.authorization import REQUEST_DIGEST_HEADER, compute_request_digest, verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Role
@@ -64,7 +65,6 @@ ROUTES = [
     *recovery_routes.ROUTES,
     *round_copy_routes.ROUTES,
 ]
-MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 # A stalled etcd delays /ready by this long. It must be well below GRACE_PERIOD_S, by which a site judges that reply.
 ALARM_CHECK_TIMEOUT_S = 0.1
 STATUS_CODES = {

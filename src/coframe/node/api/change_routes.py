@@ -7,12 +7,15 @@ from typing import TypeVar
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_STATE, MAX_MESSAGE_SIZE, Call, Route
 from coframe.node.state.adoption import adopt_stored_state
 from coframe.node.state.change_records import authorize_writes
+from coframe.node.state.member_barriers import create_barrier, list_unconfirmed_nodes
 from coframe.protocol.administration import (
     ADOPTIONS_PATH,
     MAX_CHANGED_MEMBER_COUNT,
+    MEMBER_BARRIER_PATH,
     REQUEST_HASH_PATH,
     Adoption,
     ChangeProof,
+    MemberBarrier,
 )
 from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import decode_message
@@ -52,6 +55,12 @@ async def get_request_hash(call: Call, _: Member) -> str | None:
     return await call.context.ledger.get_request_hash()
 
 
+async def poll_member_barrier(call: Call, _: Member) -> MemberBarrier:
+    runtime = call.context.runtime
+    number = (await call.read_message(MemberBarrier)).number or await create_barrier(runtime.metadata)
+    return MemberBarrier(number, await list_unconfirmed_nodes(runtime.metadata, number, runtime.settings.node_count))
+
+
 async def adopt_state(call: Call, _: Member) -> ChangeProof:
     signed, context = await call.read_message(Signed[Adoption]), call.context
     await context.runtime.key_store.refresh_keys()
@@ -64,5 +73,6 @@ async def adopt_state(call: Call, _: Member) -> ChangeProof:
 
 ROUTES = [
     Route("GET", REQUEST_HASH_PATH, ADMINISTRATOR_ROLE, get_request_hash, ANY_STATE),
+    Route("POST", MEMBER_BARRIER_PATH, ADMINISTRATOR_ROLE, poll_member_barrier, ANY_STATE),
     Route("POST", ADOPTIONS_PATH, ADMINISTRATOR_ROLE, adopt_state),
 ]

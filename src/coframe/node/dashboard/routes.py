@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
+from coframe.node.api.application import build_refusal
 from coframe.node.api.calls import ANY_ROLE, ANY_STATE, MONITORING_ROLES, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
@@ -36,6 +36,7 @@ from coframe.node.health.node_checks import keep_connections_open
 from coframe.node.health.node_health import fetch_health
 from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
+from coframe.protocol.administration import MAX_MEMBERSHIP_AGE_S
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member

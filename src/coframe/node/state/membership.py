@@ -1,7 +1,7 @@
 """Enrollment, invitations, key rotation and the lookup of a member by its key."""
 
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -28,6 +28,7 @@ from coframe.storage.metadata.write_conditions import WriteCondition
 
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
 INVITATION_TIMEOUT_S = 1.0
+WATCH_TIMEOUT_S = 0.2
 MAX_WRITE_COUNT = 5000  # Of one member's record, plus one for each round, for a rotation. Each key is stored for ever.
 MAX_STORED_CHANGE_COUNT = 2000  # For a rotation. A snapshot of the pool log has all of them.
 MAX_STORED_ROTATION_COUNT = 8  # Of one member, so that it cannot use up ``MAX_STORED_CHANGE_COUNT``.
@@ -62,6 +63,20 @@ class Membership:
                     self._names_by_invitation[member.invitation_hash] = member.name
             self.change_count += 1
             self._changes.notify()
+
+    async def wait_for_stored_members(self) -> None:
+        """Return once this copy has each member's record from the start of the call, or a later one."""
+
+        def list_differences(members: Iterable[Member]) -> list[Member]:
+            return [member for member in members if self._by_name.get(member.name) != member]
+
+        def is_current() -> bool:
+            return not list_differences(pending)
+
+        pending = list_differences(await self._ledger.list_members())
+        while not await self._changes.wait_until(is_current, WATCH_TIMEOUT_S):
+            names = {member.name for member in list_differences(pending)}  # The copy may be newer than the read.
+            pending = list_differences(member for member in await self._ledger.list_members() if member.name in names)
 
     def count_members(self) -> int:
         return len(self._by_name)

@@ -26,6 +26,7 @@ from coframe.node.recovery.rewrites import raise_after_rewrite
 from coframe.node.runtime import open_runtime
 from coframe.node.state.cluster_version import wait_for_cluster_version
 from coframe.node.state.ledger import Ledger
+from coframe.node.state.member_barriers import confirm_barriers
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
@@ -95,6 +96,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
+                confirm_barriers(runtime.metadata, membership, settings, worker_index),
                 follow_log(context),
                 raise_after_rewrite(ledger, view),
                 transfers.run(view, admission.count_payloads),

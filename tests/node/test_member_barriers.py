@@ -1,0 +1,43 @@
+"""A node confirms a barrier only once each of its API workers has the earlier changes of the members."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+from msgspec.structs import replace
+
+from coframe.node.state.member_barriers import (
+    CONFIRMATION_PREFIX,
+    confirm_barriers,
+    create_barrier,
+    list_unconfirmed_nodes,
+)
+from coframe.node.state.membership import Membership
+from tests.support.waiting import wait_until
+
+
+async def test_node_confirms_once_every_worker_has_the_revocation(api_node, monkeypatch):
+    context, metadata = api_node.context, api_node.context.runtime.metadata
+    settings, lagging = replace(context.runtime.settings, api_worker_count=2), Membership(context.ledger)
+    await api_node.enroll_member("site")
+    await context.membership.revoke_members(["site"])
+    monkeypatch.setattr(context.ledger, "list_members", list_members := AsyncMock(wraps=context.ledger.list_members))
+    number = await create_barrier(metadata)
+
+    async def is_waiting_for_watch() -> bool:
+        return list_members.call_count > 3 and len(await metadata.get_prefix(CONFIRMATION_PREFIX)) == 1
+
+    async def is_confirmed() -> bool:
+        return await list_unconfirmed_nodes(metadata, number, 2) == (1,)
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [
+            group.create_task(confirm_barriers(metadata, membership, settings, index))
+            for index, membership in enumerate((context.membership, lagging))
+        ]
+        await wait_until(is_waiting_for_watch)
+        assert await list_unconfirmed_nodes(metadata, number, 2) == (0, 1)
+        tasks.append(group.create_task(lagging.run()))
+        await wait_until(is_confirmed)
+        for task in tasks:
+            task.cancel()
+    assert await list_unconfirmed_nodes(metadata, await create_barrier(metadata), 1) == (0,)
