@@ -131,6 +131,19 @@ class _RouteTable:
         raise LookupError(f"no route matches {request.method} {request.path}")
 
 
+class _SeenChangeFile:
+    """It outlasts the node's processes."""
+
+    def __init__(self) -> None:
+        self._changes: dict = {}
+
+    async def read_changes(self) -> dict:
+        return dict(self._changes)
+
+    async def write_changes(self, changes: dict) -> None:
+        self._changes = changes
+
+
 class SimulatedPool:
     def __init__(self, world: World, scenario: Scenario) -> None:
         self.world = world
@@ -149,6 +162,7 @@ class SimulatedPool:
         self.trust_root = _get_trust_root(regions, hash_message(self.genesis))
         self.node_keys = [NodeKeys(None, self.trust_root.pool_id) for _ in urls]  # Shared by a node's processes.
         world.node_keys = self.node_keys
+        self.seen_change_files = [_SeenChangeFile() for _ in urls]
         self._private_keys = [_get_private_keys(f"node{index}") for index in range(len(urls))]
         for keys, private_keys in zip(self.node_keys, self._private_keys, strict=True):
             keys.adopt_keys(self.trust_root, private_keys)
@@ -216,6 +230,7 @@ class SimulatedPool:
             initial_last_round=0,
             keys=self.node_keys[node_index],
             key_store=None,
+            seen_changes=self.seen_change_files[node_index],
             peer_token="",
             api_ssl_context=None,
             peer_server_ssl_context=None,

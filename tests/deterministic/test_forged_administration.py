@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from coframe.node.rounds import opening_inputs
 from coframe.node.rounds.opening_inputs import InputReader
 from coframe.node.state.blocked_openings import BLOCKED_OPENING_KEY, BlockedOpening
-from coframe.node.state.change_records import ANCHOR_KEY, CHANGE_PREFIX, REQUEST_HASH_KEY
+from coframe.node.state.change_records import ANCHOR_KEY, CHANGE_PREFIX, REQUEST_HASH_KEY, authorize_writes
 from coframe.node.state.ledger import MEMBER_PREFIX, SETTINGS_KEY, STATE_KEY, Ledger, RoundState
+from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
-from coframe.protocol.administration import REVOCATIONS_PATH, Anchor, hash_members
+from coframe.protocol.administration import REINSTATEMENTS_PATH, REVOCATIONS_PATH, Anchor, Change, hash_members
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.members import Member, Role, Roster, Standing
@@ -230,7 +231,6 @@ def test_records_from_before_an_earlier_opening_cannot_undo_a_revocation(monkeyp
     assert "neither two regions nor the root" in run_forgery(monkeypatch, restore_earlier_records)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="host-drops-unused-change: restarted regions forget it")
 def test_host_cannot_drop_a_revocation_before_a_restart_of_the_workers(monkeypatch):
     async def open_after_restart(pool: SimulatedPool) -> bool:
         await pool.enroll_sites(["absent"])
@@ -239,6 +239,23 @@ def test_host_cannot_drop_a_revocation_before_a_restart_of_the_workers(monkeypat
         return await run_round(pool, 2)
 
     assert not run_forgery(monkeypatch, open_after_restart)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="host-drops-unused-change: a revocation names no order")
+def test_host_cannot_repeat_a_revocation_after_a_reinstatement(monkeypatch):
+    async def open_after_repetition(pool: SimulatedPool) -> bool:
+        await pool.enroll_sites(["absent"])
+        earlier = await revoke_site(pool)
+        (change,) = (
+            value for key, value in pool.etcd.records.items() if key.startswith(CHANGE_PREFIX) and key not in earlier
+        )
+        await call_api(pool, lambda client: client.request("POST", REINSTATEMENTS_PATH, object, ["absent"]))
+        ledger = Ledger(SimulatedMetadataStore(pool.etcd, 0), pool.node_keys[0])
+        with authorize_writes(decode_message(change, Change).request):
+            await Membership(ledger).revoke_members(["absent"])
+        return await run_round(pool, 2)
+
+    assert not run_forgery(monkeypatch, open_after_repetition)
 
 
 @pytest.mark.parametrize("is_signed", [False, True])

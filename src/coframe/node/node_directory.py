@@ -69,6 +69,10 @@ class NodeDirectory:
         return self.data_directory / "founding-nonce.json"
 
     @property
+    def seen_changes_path(self) -> Path:
+        return self.data_directory / "seen-changes.json"
+
+    @property
     def keys_directory(self) -> Path:
         return self.path / "keys"
 

@@ -16,6 +16,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, load_settings, read_node_set, read_settings
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.node_set import fence_worker
+from coframe.node.state.seen_changes import SeenChangeFile
 from coframe.node.state.weight_rebuilder import WeightRebuilder
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.nodes import NodeSet
@@ -43,6 +44,7 @@ class NodeRuntime:
     initial_last_round: int | None
     keys: NodeKeys
     key_store: KeyStore
+    seen_changes: SeenChangeFile
     peer_token: str = field(repr=False)
     api_ssl_context: ssl.SSLContext | None
     peer_server_ssl_context: ssl.SSLContext | None
@@ -112,6 +114,7 @@ async def open_runtime(node_directory: Path) -> AsyncIterator[NodeRuntime]:
             initial_last_round=record.initial_last_round,
             keys=key_store.keys,
             key_store=key_store,
+            seen_changes=SeenChangeFile(directory.seen_changes_path),
             peer_token=secrets.peer_token,
             api_ssl_context=directory.create_api_context() if settings.tls else None,
             peer_server_ssl_context=network.server_ssl_context,

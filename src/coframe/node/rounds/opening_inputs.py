@@ -24,6 +24,7 @@ from coframe.node.state.change_records import (
 )
 from coframe.node.state.ledger import SETTINGS_KEY, Ledger, RoundState, advance_settings
 from coframe.node.state.records import Records
+from coframe.node.state.seen_changes import SeenChange, hash_change
 from coframe.protocol.administration import (
     Anchor,
     Change,
@@ -37,7 +38,6 @@ from coframe.protocol.authorization import SignedRequest
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.members import Member
-from coframe.protocol.pool_log import Epoch
 from coframe.protocol.rounds import ZERO_DIGEST
 from coframe.protocol.trust import TrustChain
 from coframe.storage.blobs.presence import has_blob
@@ -66,12 +66,18 @@ def select_root_keys(
 class InputReader:
     def __init__(self, runtime: NodeRuntime, ledger: Ledger, records: Records, checker: HistoryChecker) -> None:
         self._runtime, self._ledger, self._records, self._checker = runtime, ledger, records, checker
-        # The administrators' changes that no opening has used yet. A host may delete them, and undo their writes.
-        self._seen_changes: dict[str, tuple[Epoch, Change]] = {}
+        self._seen_changes: dict[str, SeenChange] | None = None
+
+    async def _load_seen_changes(self) -> dict[str, SeenChange]:
+        if self._seen_changes is None:
+            stored = await self._runtime.seen_changes.read_changes()
+            self._seen_changes = stored if self._seen_changes is None else self._seen_changes
+        return self._seen_changes
 
     async def run(self) -> None:
         """Remember new changes, and delete those that an opening has used."""
         metadata, log, keys = self._runtime.metadata, self._ledger.log, set[str]()
+        written = dict(seen_changes := await self._load_seen_changes())
         async for is_snapshot, records in metadata.watch(AUTHORITY_PREFIX):
             keys = set() if is_snapshot else keys.difference(records)
             keys.update(key for key, value in records.items() if value and key.startswith(CHANGE_PREFIX))
@@ -79,9 +85,14 @@ class InputReader:
                 for position, change in decode_changes(records).items():
                     # A recovery may replace any change that is not final.
                     if change.is_administrative and log.state.is_serving and not position.endswith(HELD_SUFFIX):
-                        self._seen_changes.setdefault(position, (log.state.mode.epoch, change))
+                        seen = SeenChange(log.state.mode.epoch, hash_change(change))
+                        if seen_changes.setdefault(position, seen).epoch != seen.epoch:
+                            seen_changes[position] = seen
                 if records.get(REQUEST_HASH_KEY) == b"":
-                    self._seen_changes.clear()
+                    seen_changes.clear()
+                if seen_changes != written:
+                    await self._runtime.seen_changes.write_changes(written := dict(seen_changes))
+                if records.get(REQUEST_HASH_KEY) == b"":
                     await self._delete_changes({REQUEST_HASH_KEY: b""}, sorted(keys))
                 elif value := records.get(ANCHOR_KEY):
                     last_key = CHANGE_PREFIX + decode_message(value, Anchor).position
@@ -97,7 +108,7 @@ class InputReader:
         self, state: RoundState, settings: PoolSettings, position: str | None = None
     ) -> OpeningInputs:
         """Raises ``UnauthorizedChangeError``. ``position`` omits the members' later changes of their own keys."""
-        seen_changes, trust_root = dict(self._seen_changes), self._runtime.keys.trust_root
+        seen_changes, trust_root = dict(await self._load_seen_changes()), self._runtime.keys.trust_root
         members = await self._ledger.list_members()  # First, so that ``build_proof`` gets each of their changes.
         stored = await self._runtime.metadata.get_prefix(AUTHORITY_PREFIX)
         conditions = {ANCHOR_KEY: stored.get(ANCHOR_KEY)}
@@ -114,7 +125,7 @@ class InputReader:
                 return OpeningInputs(settings, members, conditions)
             raise UnauthorizedChangeError(f"the pool has no anchor of round {state.round_number}")
         is_adopted = await self._check_anchor(state, anchor)
-        self._check_seen_changes(seen_changes, anchor, changes)
+        await self._check_seen_changes(seen_changes, anchor, changes)
         await check_carryover(
             self._runtime, self._records, state, anchor, stored.get(CARRYOVER_CLAIM_KEY), not is_adopted
         )
@@ -147,13 +158,13 @@ class InputReader:
             raise UnauthorizedChangeError("neither two regions nor the root have signed the stored anchor")
         return True
 
-    def _check_seen_changes(
-        self, seen_changes: Mapping[str, tuple[Epoch, Change]], anchor: Anchor, changes: Mapping[str, Change]
+    async def _check_seen_changes(
+        self, seen_changes: Mapping[str, SeenChange], anchor: Anchor, changes: Mapping[str, Change]
     ) -> None:
-        for position, (epoch, change) in seen_changes.items():
-            if position <= anchor.position or epoch != self._ledger.log.state.mode.epoch:
-                self._seen_changes.pop(position, None)
-            elif changes.get(position) != change:
+        for position, seen in seen_changes.items():
+            if position <= anchor.position or seen.epoch != self._ledger.log.state.mode.epoch:
+                (await self._load_seen_changes()).pop(position, None)
+            elif position not in changes or hash_change(changes[position]) != seen.change_hash:
                 raise UnauthorizedChangeError(f"the change at position {position!a} was deleted or replaced")
 
     async def _check_settings(self, state: RoundState, stored: PoolSettings, authorized: PoolSettings) -> PoolSettings:
